@@ -32,7 +32,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [archive](archive.md) | where batches end, keeping the log for a follower, and two followers without a lock |
 | [freight](freight.md) | closures, demand, all scores and what-ifs |
 | [exact-solver](exact-solver.md) | an exact method for a graph in one cell, and when a graph has it |
-| [blocks](blocks.md) | the exact solver on a grid, for steady pairs at any size, and why it is off by default |
+| [blocks](blocks.md) | the exact solver on a grid, for steady pairs at any size, and why it was given up |
 | [filter](filter.md) | P10 in bounded memory, which is still off, as it falls behind on large grids |
 | [prices-that-prove](prices-that-prove.md) | how readers get the prices that prove a bound, though the auction has moved on |
 | [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |

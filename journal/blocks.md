@@ -1,11 +1,11 @@
 # Blocks: the exact solver for a graph that fits no cell
 
-> Area: the matching. Status: current. Summary: the exact solver on a grid, for steady pairs at any size, and why it is off by default
+> Area: the matching. Status: current. Summary: the exact solver on a grid, for steady pairs at any size, and why it was given up
 
 The auction's weighted pairs are 2 to 4% short on a wide grid, and it publishes chains of evictions half done. Blocks put the exact solver of
 [exact-solver.md](exact-solver.md) in its place. `crates/measures/matching/src/blocks/mod.rs` has the design. The rival is in [filter.md](filter.md).
 
-**They are off by default** (`up --blocks`). They win on quality and churn in one process, up to 1M edges. They fail the gate on CPU and room, and on real clusters of 20M edges and more. The last section lists what is open.
+**They [are retired](#how-they-were-retired).** They win on quality and churn in one process, up to 1M edges. They fail the gate on CPU and room, and on real clusters of 20M edges and more. The last section lists what is open.
 
 Every figure here is one run on a shared machine, unless it says otherwise. *Quality* is the share of the best weight, or the cost over the least. *Churn* is the percent of pairs undone in five exchanges.
 
@@ -129,4 +129,15 @@ If such loads had only closed carriers, nothing else moved their prices, and the
 - Three of 500 random runs with claims, moves and manual batches had a job of 1,000 to 5,000 exchanges.
 - `chaos` on nodes of 1 GiB once did not heal within 90 s of flipped bytes, on an overloaded machine. It passed a second time, and the cause is unknown.
 
-The test `a_job_of_several_cycles_among_claims_…` shows what remains of this among [the known issues](../docs/known-issues.md).
+## How they were retired
+
+Their last whole commit is 6e34aa61. None of the above will be mended, as [the filter](filter.md) keeps P10 on the auction.
+
+- **`up --blocks` is refused for a new cluster.** A node does not refuse `"blocks": true` in its file. That is part of the fingerprint, and a node with an empty disk cannot tell a new cluster from an old one.
+- **From format 18 no new layout has blocks,** and the leader moves each graph that does to the auction, on the same grid and with the same caps. The auction's cells are smaller, so the graph fits.
+- **All graphs of such a cluster have the filter,** also without a `switch_cost`, since their users chose blocks for P10.
+- **The module stays whole.** Format 17 must replay byte for byte and run beside 0.4.0, and that reaches every file of it. So does the time between the upgrade and the move.
+  Once `OLDEST` is 18, only loading, the facts, claims and the export are needed, which is about a quarter.
+- **What still tests it:** the golden jobs, two fixtures, its suites in lockstep, and `roundhouse-sim --blocks`, which now runs format 17. `graphs_leave_blocks_after_the_upgrade_and_stay_steady` has the move.
+
+Switching a cell's method in place would have spared the move's pause. But blocks save other state and have other peers, so it would have been a second kind of move.

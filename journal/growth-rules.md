@@ -91,7 +91,7 @@ In a nearly full cluster, work is evened out only where that costs no room.
 | `id` | 0 | give each cluster on a network its own, and a new one when you start afresh on the same hosts |
 | `seed` | a secret one | the source of all randomness that reaches a result. The log's first leader draws it, and no route or message shows it |
 | `epsilon_thousandths` | 100 | the ε of the matching's promise, in thousandths |
-| `blocks` | false | whether matchings that are not on the exact method are solved in [blocks](../docs/growing.md#blocks), and not by the auction |
+| `blocks` | false | whether matchings that are not on the exact method are solved in [blocks](blocks.md), and not by the auction |
 | `memory_bytes` | 67108864 | the cap on each node that does not name its own, from 24 MiB up. A node uses at most 8 TiB. It [may be changed](../docs/growing.md#memory) |
 | `replicas` | 2 from 8 nodes, and from 3 large ones [with room](../docs/growing.md#replicas) | on how many nodes each cell of a matching runs, up to 3. Losing all but one costs no time, and each takes its own memory |
 | `twins` | | an older way to write `replicas`: true is 2, and false is 1 |
@@ -179,6 +179,6 @@ with the square root of the number of nodes, and for betweenness only with their
 
 - With `--manual-batches`, up to 256 closed batches may queue. While they are over 10 s of work, each further close waits for up to 8 s. It is given up if its client hangs up meanwhile.
 
-- With [blocks](../docs/growing.md#blocks) in place of the auction, the `switch_cost` is chosen as for the exact method, but does not fall at rest.
+- With [blocks](blocks.md) in place of the auction, the `switch_cost` is chosen as for the exact method, but does not fall at rest.
 
 - Each result searches from all its samples again, unless the `method` is `pairs` and the batch has no more than a few hundred changes.

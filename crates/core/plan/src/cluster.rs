@@ -99,12 +99,11 @@ pub struct Cluster {
     /// How much each of a graph's cells must store for the graph to spread to more. Unset, it is 8 MiB at most.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spread_from_bytes: Option<u64>,
-    /// Whether matchings that are too large for the exact method are solved in blocks, and not by the auction.
-    // Blocks keep P10 at any size and undo half as many pairs. They are off because they take more CPU than the auction, and on
-    // small nodes lose quality after great changes. Turn them on where steady pairs matter most. See journal/blocks.md.
+    /// Whether 0.4.0 started the cluster with blocks. Since format 18 its graphs move to the auction, and all have the filter.
+    // It is part of the fingerprint, so it must stay in such a cluster's file. No other has it. See journal/blocks.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub blocks: bool,
-    /// Whether the auction's results pass a filter, which withholds the changes that do not pay their switch cost.
+    /// Whether the auction's results pass a filter that keeps P10 also in graphs without a `switch_cost`.
     // It keeps P10 at any size and undoes fewer pairs. It is off because readers lose much weight if the auction undoes more
     // pairs than it can judge. Turn it on only to measure or test it. See journal/filter.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -120,6 +119,9 @@ pub struct Cluster {
     // gives `compat` none, and only those scenarios turn it on. There is no gain to measure. See journal/simulation.md.
     #[serde(skip)]
     pub is_compat_weighted: bool,
+    /// The same for a `switch_cost`.
+    #[serde(skip)]
+    pub compat_switch_cost: Option<u32>,
     /// How many files this process may have open. The node finds that out, and no file can set it.
     #[serde(skip)]
     pub open_files_max: Option<u64>,
@@ -274,6 +276,7 @@ impl Default for Cluster {
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,
+            compat_switch_cost: None,
             open_files_max: None,
             keys: None,
             insecure: false,

@@ -216,7 +216,9 @@ impl Plan {
     /// One of the first two graphs.
     pub fn first_graph(&self, measure: LayoutId) -> GraphEntry {
         let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
-        let definition = Definition::new(kind, is_weighted || self.cluster.is_compat_weighted);
+        let switch_cost = self.cluster.compat_switch_cost.filter(|_| measure == MATCHING);
+        let definition =
+            Definition { switch_cost, ..Definition::new(kind, is_weighted || self.cluster.is_compat_weighted) };
         GraphEntry::new(name.into(), definition, self.layout(measure), Batch(0))
     }
 

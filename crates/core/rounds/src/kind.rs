@@ -117,7 +117,7 @@ pub struct Layout {
     /// How its results are computed.
     #[serde(with = "Since::<17>")]
     pub method: Method,
-    /// Whether a matching that is [distributed](Method::Distributed) is solved in blocks, and not by the auction.
+    /// Whether a matching that is [distributed](Method::Distributed) is solved in blocks, and not by the auction. Format 18 makes no such layout.
     #[serde(with = "Since::<17>")]
     pub has_blocks: bool,
     /// Whether its cells are charged what they take, however large they may become. Older layouts charge more in large cells.

@@ -34,8 +34,8 @@
 //!
 //! The module `auction` follows one load through all that, and says why each promise holds. `budget` has every figure about memory.
 //!
-//! Two other methods share the grid and the facts. `exact` solves a graph that fits one cell. `blocks` takes that solver to any grid,
-//! and is off by default until it has passed the gate of `journal/blocks.md`. `filter` stands between the auction and its readers, to keep P10.
+//! `filter` stands between the auction and its readers, to keep P10. Two other methods share the grid and the facts. `exact` solves a
+//! graph that fits one cell. `blocks` takes that solver to any grid. It is retired, and stays for format 17: see `journal/blocks.md`.
 //!
 //! # The papers, and where we depart from them
 //!

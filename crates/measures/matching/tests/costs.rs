@@ -198,9 +198,7 @@ fn a_gap_that_the_switch_cost_explains_starts_no_second_search() {
     assert!(jobs < 100 && grid.summary.upper_bound > grid.summary.weight * 17 / 16, "{jobs}: {:?}", grid.summary);
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "for under half the switch cost"]
 fn a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes() {
     let mut grid = random_market(200);
     grid.rest();
@@ -210,5 +208,5 @@ fn a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes() {
         grid.rest();
     }
     let (undone, gain) = (pairs.difference(&grid.pairs).count() as u64, grid.summary.weight - weight);
-    assert!(gain >= undone * 100, "it undoes {undone} pairs for under half the switch cost: {gain} in all");
+    assert!(gain >= undone * 200, "it undoes {undone} pairs for under the switch cost: {gain} in all");
 }

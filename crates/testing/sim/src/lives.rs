@@ -37,7 +37,7 @@ struct Run {
 }
 
 /// Runs the drops, undrops and faults of `seed`, and checks that each name has the right graph with the right edges.
-pub fn run_with_undrops(seed: u64, blocks: bool) -> Result<Report, Broken> {
+pub fn run_with_undrops(seed: u64, filter: bool) -> Result<Report, Broken> {
     let mut rng = Rng::with_seed(mix(seed));
     let cluster = Cluster {
         seed: Some(rng.u64(..)),
@@ -45,7 +45,7 @@ pub fn run_with_undrops(seed: u64, blocks: bool) -> Result<Report, Broken> {
         // A recovery then finds every write in a checkpoint.
         checkpoint_every_bytes: Some(1),
         spread_from_bytes: pick(&mut rng, &[None, Some(1)]),
-        blocks,
+        filter,
         ..Cluster::of_size(pick(&mut rng, &[3, 3, 5, 9]))
     };
     tracing::info!(nodes = cluster.nodes.len(), cluster.manual_batches, "the cluster");

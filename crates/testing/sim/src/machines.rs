@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::Method;
 use roundhouse_betweenness::Effort;
-use roundhouse_model::{Generation, NodeId};
+use roundhouse_model::{FormatVersion, Generation, NodeId};
 use roundhouse_node::{BetweennessKind, Departure, MatchingKind, Node, Sequencer, kinds};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Definition, Figures, Kind, Kinds, Layout, Measure, Setup};
@@ -48,7 +48,7 @@ pub struct Machines {
 }
 
 impl Machines {
-    pub(crate) fn new(cluster: &Cluster, seed: u64, effort: Effort) -> Self {
+    pub(crate) fn new(cluster: &Cluster, seed: u64, effort: Effort, format: FormatVersion) -> Self {
         // Simulated jobs take no time, so there would be five times as many. Only a cluster that is given cores pays for those.
         let batch_pause_ms = cluster.batch_pause_ms.or(cluster.cores.is_none().then_some(100));
         let plan =
@@ -71,6 +71,7 @@ impl Machines {
             stopping: BTreeMap::new(),
             outgrown: BTreeMap::new(),
         };
+        machines.world.newest_format = format;
         machines.start_all();
         machines
     }

@@ -48,11 +48,11 @@ struct Flags {
     /// Gives the nodes much memory and several cores, among which busy graphs are split.
     #[arg(long)]
     cores: bool,
-    /// Solves matchings in blocks, and not by the auction.
-    #[arg(long, conflicts_with = "stalls")]
+    /// Runs format 17, with blocks in place of the auction.
+    #[arg(long, conflicts_with_all = ["stalls", "undrops", "deadlines", "ticks"])]
     blocks: bool,
-    /// Puts the filter before the auction's results.
-    #[arg(long, conflicts_with_all = ["stalls", "undrops", "blocks"])]
+    /// Makes the matching too large to be solved whole, and puts the filter before its results, mostly by a `switch_cost`.
+    #[arg(long, conflicts_with_all = ["stalls", "blocks"])]
     filter: bool,
     /// Makes half of the faults the loss of a worker for good.
     #[arg(long)]
@@ -136,7 +136,7 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let run = |seed| match () {
         _ if stalls => run_with_gap_limit_and(seed, false).and_then(|_| run_with_gap_limit(seed)),
-        _ if undrops => run_with_undrops(seed, blocks),
+        _ if undrops => run_with_undrops(seed, filter),
         _ => scenario(seed).run(),
     };
     let outcomes = sweep(seed..seed + count, threads, run);

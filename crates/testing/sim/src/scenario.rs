@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_betweenness::Effort;
-use roundhouse_model::{NodeId, mix};
+use roundhouse_model::{FormatVersion, NodeId, mix};
 use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
@@ -38,6 +38,8 @@ pub struct Scenario {
     slowness_ms: u64,
     length: Duration,
     effort: Effort,
+    /// The newest that the nodes know.
+    format: FormatVersion,
     cluster: Cluster,
 }
 
@@ -183,17 +185,23 @@ impl Scenario {
         Self { cluster, slowness_ms: self.slowness_ms.max(15 * (self.seed % 2)), ..self }
     }
 
-    /// The same with the filter before the auction's results.
+    /// The same behind the filter, with a graph that is too large to be solved whole unless the cluster is cramped.
+    ///
+    /// In two seeds of three the graph has a `switch_cost`, and in the third the engine chooses.
     #[must_use]
     pub fn with_filter(mut self) -> Self {
-        self.cluster.filter = true;
+        let (rng, weight_max) = (&mut Rng::with_seed(mix(self.seed ^ 1 << 60)), self.load.weight_max);
+        let switch_cost = pick(rng, &[0, 1, weight_max / 10, weight_max / 3, weight_max]);
+        self.cluster.compat_switch_cost = (rng.u8(..3) > 0).then_some(switch_cost);
+        self.cluster.filter = self.cluster.compat_switch_cost.is_none();
+        self.load.has_ballast = self.cluster.quota_bytes_max.is_none();
         self
     }
 
-    /// The same with blocks in place of the auction.
+    /// The same with blocks in place of the auction, on nodes of format 17, which is the last that has those.
     #[must_use]
     pub fn with_blocks(mut self) -> Self {
-        self.cluster.blocks = true;
+        (self.cluster.blocks, self.format) = (true, FormatVersion(17));
         // Their empty cells take more room.
         if self.cluster.quota_bytes_max.is_some() { self.cramped() } else { self }
     }
@@ -239,6 +247,7 @@ impl Scenario {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
             depots: pick(&mut Rng::with_seed(!seed), &[None, None, Some(8), Some(60)]),
             joined_depots: 0,
+            has_ballast: false,
             usual_updates_max: 8,
             rare_updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
@@ -266,6 +275,7 @@ impl Scenario {
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
             effort: Effort::USUAL,
+            format: FormatVersion::NEWEST,
             cluster,
         }
     }
@@ -286,7 +296,7 @@ impl Scenario {
         tamper: impl FnOnce(&mut Simulation),
         mut watch: impl FnMut(&mut Simulation),
     ) -> Result<Report, Broken> {
-        let mut sim = Simulation::start_with(&self.cluster, self.seed, self.effort);
+        let mut sim = Simulation::start_with(&self.cluster, self.seed, self.effort, self.format);
         sim.machines.slowness_ms = self.slowness_ms;
         sim.machines.mend();
         tamper(&mut sim);

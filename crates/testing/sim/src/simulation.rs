@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_betweenness::Effort;
-use roundhouse_model::{NodeId, Update};
+use roundhouse_model::{FormatVersion, NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::Admin;
 
@@ -57,11 +57,11 @@ pub struct Report {
 impl Simulation {
     /// Starts every node of `cluster`.
     pub fn start(cluster: &Cluster, seed: u64) -> Self {
-        Self::start_with(cluster, seed, Effort::USUAL)
+        Self::start_with(cluster, seed, Effort::USUAL, FormatVersion::NEWEST)
     }
 
-    /// The same, with another `effort` for betweenness than the configuration calls for.
-    pub(crate) fn start_with(cluster: &Cluster, seed: u64, effort: Effort) -> Self {
+    /// The same, with another `effort` for betweenness than the configuration calls for, and no `format` beyond this one.
+    pub(crate) fn start_with(cluster: &Cluster, seed: u64, effort: Effort, format: FormatVersion) -> Self {
         let mut clients = Clients::new(Rng::with_seed(seed));
         clients.add(Auditor);
         clients.add(Watcher);
@@ -69,7 +69,7 @@ impl Simulation {
             clients.add(Closer);
         }
         Self {
-            machines: Machines::new(cluster, seed, effort),
+            machines: Machines::new(cluster, seed, effort, format),
             clients,
             operation: None,
             other_operations: Vec::new(),

@@ -2,14 +2,15 @@
 
 use std::path::Path;
 
-use roundhouse_checker::stories::Run;
+use roundhouse_checker::stories::{Report, Run};
 
 /// A failure prints the arguments that repeat it, and where its record is kept.
-fn check(arguments: &str) {
+fn check(arguments: &str) -> Report {
     let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_roundhouse")), Path::new(env!("CARGO_TARGET_TMPDIR")));
     let report = Run::from_arguments(arguments).expect("valid arguments").check(binary, folder);
     assert!(report.passed(), "{report}");
     println!("{report}");
+    report
 }
 
 #[test]
@@ -67,6 +68,14 @@ fn racing_dispatchers_keep_their_claims_while_graphs_move_and_zones_are_lost() {
 #[test]
 fn graphs_of_every_kind_keep_their_promises_with_text_ids() {
     check("calm --nodes 3 --seconds 6 --seed 9 --depots 0 --loads 600 --text-ids --spread-from 10000");
+}
+
+#[test]
+fn graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost() {
+    let report = check(
+        "calm --nodes 5 --seconds 8 --seed 3 --depots 0 --loads 6000 --spread-from 10000 --rides --switch-cost 40",
+    );
+    assert!(report.figure("switches") > 0, "{report}");
 }
 
 /// Run it on three cores, as under `taskset -c 0-2`.

@@ -125,7 +125,13 @@ impl ClusterState {
             false => self.shape_on(&plan, is_urgent, Grid::new(1, 1)),
         };
         (layout.setup.seed, layout.claims_min) = (self.seed(), self.claims_min());
+        layout.has_blocks &= self.allows_blocks();
         (layout, policy)
+    }
+
+    /// Whether layouts may have [blocks](Layout::has_blocks). The filter has taken their place since format 18.
+    pub(crate) fn allows_blocks(&self) -> bool {
+        self.format() < FormatVersion(18)
     }
 
     /// Whether new layouts of such a graph have [bounded cells](Plan::bounded_shape).
@@ -186,6 +192,7 @@ impl ClusterState {
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
         layout.claims_min = placing.claims_min.min(self.claims_min());
+        layout.has_blocks &= self.allows_blocks();
         Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 

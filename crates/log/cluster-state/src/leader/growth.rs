@@ -96,6 +96,8 @@ pub enum Reason {
     Oversized,
     /// Its layout was made for too few workers to have the replicas that the configuration asks for.
     LacksReplicas,
+    /// Its layout has blocks, which are retired.
+    HasBlocks,
     /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
     Unlucky,
     /// Another graph has had an insert refused, and each of its cells could have this many bytes if this one moved.
@@ -118,7 +120,7 @@ impl Reason {
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        matches!(self, Self::Full | Self::AtQuota | Self::Oversized | Self::Unlucky | Self::Busy)
+        matches!(self, Self::Full | Self::AtQuota | Self::Oversized | Self::Unlucky | Self::Busy | Self::HasBlocks)
     }
 
     /// The other graph that the move is for, if any.
@@ -132,7 +134,7 @@ impl Reason {
     /// How many hundredths of its quota a graph may take after the move, unless it must move whatever it then takes.
     fn quota_percent_max(self) -> Option<u64> {
         match self {
-            Self::Full | Self::Oversized | Self::Unlucky => None,
+            Self::Full | Self::Oversized | Self::Unlucky | Self::HasBlocks => None,
             Self::Busy => Some(targets::BUSY_PERCENT_MAX),
             _ => Some(100),
         }
@@ -155,7 +157,7 @@ impl Reason {
         match self {
             // It leaves no neighbour nearly full. So it does not come back to the nodes that it has left to one.
             Self::Large => reservations.grown_by_one_in(HEADROOM_PARTS).with_margin(),
-            Self::Oversized | Self::Unlucky => reservations,
+            Self::Oversized | Self::Unlucky | Self::HasBlocks => reservations,
             Self::Full | Self::ShrinksFor(_) if is_for_restore => reservations,
             _ => reservations.with_margin(),
         }
@@ -287,7 +289,9 @@ impl<'a> Layouts<'a> {
         let gathering = |id| self.gathering(id, edges_min?);
         let narrowings = graphs.flat_map(|id| gathering(id).into_iter().chain(self.narrowing(id)));
         let yielding = refused.into_iter().flat_map(|it| self.yielding_for(it.measure));
+        let leaving_blocks = self.survey.cluster_state.graphs().filter_map(|id| self.leaving_blocks(id));
         due.flatten()
+            .chain(leaving_blocks)
             .chain(self.splits_and_merges(full))
             .chain(last_resorts)
             .chain(yielding)
@@ -676,6 +680,7 @@ impl<'a> Layouts<'a> {
     /// But manual batches are for runs that must agree. With those, its seed follows from the last, which is as secret.
     fn rehashed(&self, graph: &Subject, (mut layout, policy): (Layout, Policy)) -> (Layout, Policy) {
         layout.claims_min = self.survey.cluster_state.claims_min();
+        layout.has_blocks &= self.survey.cluster_state.allows_blocks();
         layout.setup.seed =
             if self.survey.cluster_state.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
         (layout, policy)

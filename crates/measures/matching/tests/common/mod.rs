@@ -99,8 +99,9 @@ impl Checked {
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
-        let measure =
-            if super::HAS_FILTER { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
+        // A node gives every graph with a switch cost the filter.
+        let is_filtered = super::HAS_FILTER || switch_cost > 0;
+        let measure = if is_filtered { measure.filtered(Filter { switch_cost: Some(switch_cost) }) } else { measure };
         let blocks = Blocks { switch_cost: Some(switch_cost) };
         let measure = if super::HAS_BLOCKS { measure.solved_in_blocks(blocks) } else { measure };
         let graph = plain.graph.with_costs(unmatched_cost);
@@ -198,9 +199,11 @@ impl Checked {
                     || (is_waiting && self.summary.graph_digest != before.0.graph_digest),
             );
         }
-        // Blocks that have stalled for ten cycles may undo anything to keep P4.
-        let has_thawed = super::HAS_BLOCKS && report.exchanges > 20;
-        exactness.filter(|_| !has_thawed).inspect(|&exactness| self.check_exactness(exactness));
+        // Blocks that have stalled for ten cycles may undo anything to keep P4, and then report no switch cost.
+        let may_have_thawed = super::HAS_BLOCKS && report.exchanges > 20;
+        exactness
+            .filter(|it| !may_have_thawed || it.is_exact || it.switch_cost_hundredths > 0)
+            .inspect(|&exactness| self.check_exactness(exactness));
         report
     }
 

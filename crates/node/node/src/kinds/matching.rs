@@ -14,14 +14,20 @@ const LEAN_CELL_BYTES_MAX: u64 = 128 << 20;
 /// `{"measure": "matching"}`.
 pub struct MatchingKind {
     batching: Batching,
-    has_filter: bool,
+    filters_all: bool,
 }
 
 impl MatchingKind {
     /// For the batches that `cluster` has.
     pub fn of(cluster: &Cluster) -> Self {
         let batching = if cluster.manual_batches { Batching::Manual } else { Batching::Stream };
-        Self { batching, has_filter: cluster.filter }
+        // Whoever asked for blocks did so for P10.
+        Self { batching, filters_all: cluster.filter || cluster.blocks }
+    }
+
+    /// The filter that stands before the auction's results from format 18 on, if the graph has one.
+    fn filter(&self, &Definition { switch_cost, .. }: &Definition) -> Option<Filter> {
+        (self.filters_all || switch_cost.is_some()).then_some(Filter { switch_cost })
     }
 }
 
@@ -72,8 +78,7 @@ impl Kind for MatchingKind {
             Method::Distributed if layout.has_blocks => {
                 matching.solved_in_blocks(Blocks { switch_cost: definition.switch_cost })
             }
-            Method::Distributed if self.has_filter => matching.filtered(Filter { switch_cost: definition.switch_cost }),
-            Method::Distributed => matching,
+            Method::Distributed => self.filter(definition).into_iter().fold(matching, Matching::filtered),
             Method::Exact => matching.solved_exactly(Exact { switch_cost: definition.switch_cost, ..Exact::default() }),
         };
         if definition.has_text_ids {

@@ -47,6 +47,8 @@ pub struct Session {
     pub loads: u64,
     /// Whether a graph of rides is among those.
     pub has_rides: bool,
+    /// The `switch_cost` of those that last.
+    pub switch_cost: Option<u32>,
     /// Whether graphs of freight come and go too.
     pub has_freight: bool,
     /// What the vertices of the other named graphs are called by.
@@ -80,6 +82,7 @@ impl Session {
             speaks_arrow: false,
             loads: 0,
             has_rides: false,
+            switch_cost: None,
             has_freight: false,
             ids: Ids::Numbers,
             claims: AtomicU64::new(0),

@@ -37,9 +37,6 @@ pub struct Settings {
     pub epsilon_thousandths: u64,
     /// `--batch-pause`, if it was given.
     pub batch_pause_us: Option<u64>,
-    /// `--blocks`, which leaves no graph to the auction.
-    #[serde(default)]
-    pub has_blocks: bool,
     /// `--filter`, with which every result keeps P10.
     #[serde(default)]
     pub has_filter: bool,
@@ -48,12 +45,6 @@ pub struct Settings {
 /// Those of the contract.
 impl Default for Settings {
     fn default() -> Self {
-        Settings {
-            memory_kib: 64 * 1024,
-            epsilon_thousandths: 100,
-            batch_pause_us: None,
-            has_blocks: false,
-            has_filter: false,
-        }
+        Settings { memory_kib: 64 * 1024, epsilon_thousandths: 100, batch_pause_us: None, has_filter: false }
     }
 }

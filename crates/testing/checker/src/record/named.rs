@@ -19,6 +19,9 @@ pub struct Named {
     /// What its vertices are called by.
     #[serde(default)]
     pub ids: Ids,
+    /// The `switch_cost` of its definition, in units of weight or in cents.
+    #[serde(default)]
+    pub switch_cost: Option<u32>,
 }
 
 /// What a client asked of such a graph.

@@ -80,6 +80,9 @@ pub struct Load {
     /// Adds one more such graph, with text ids and costs, which meets storms with hubs and has its pairs outbid.
     #[arg(long, requires = "loads")]
     pub rides: bool,
+    /// Gives those that last this `switch_cost`, in units of weight or in cents.
+    #[arg(long, requires = "loads")]
+    pub switch_cost: Option<u32>,
     /// Adds graphs that come and go with demand, closures and vertices without edges.
     #[arg(long, requires = "loads")]
     pub freight: bool,
@@ -194,8 +197,7 @@ impl Run {
 
     /// What the judge has to know of the flags for `roundhouse up`.
     fn settings(&self) -> Result<Settings> {
-        let [has_blocks, has_filter] = ["--blocks", "--filter"].map(|flag| self.flags.iter().any(|it| it == flag));
-        let mut settings = Settings { has_blocks, has_filter, ..Settings::default() };
+        let mut settings = Settings { has_filter: self.flags.iter().any(|it| it == "--filter"), ..Settings::default() };
         for (flag, value) in self.flags.iter().zip(self.flags.iter().skip(1)) {
             match flag.as_str() {
                 "--memory" => settings.memory_kib = value.parse::<ByteSize>().map_err(Error::msg)?.as_u64() / 1024,
@@ -227,7 +229,7 @@ impl Run {
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
         (session.speaks_arrow, session.loads) = (self.load.arrow, self.load.loads);
         (session.has_rides, session.ids) = (self.load.rides, self.load.ids());
-        session.has_freight = self.load.freight;
+        (session.has_freight, session.switch_cost) = (self.load.freight, self.load.switch_cost);
         session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
         self.spread_from.into_iter().try_for_each(|bytes| cluster.spread_from(bytes, &session))?;
@@ -270,9 +272,11 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, loads, rides, freight, text_ids, followers, arrow } = self.load;
+        let Load { seed, seconds, side, depots, loads, rides, switch_cost, freight, text_ids, followers, arrow } =
+            self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots} --loads {loads}")?;
+        switch_cost.into_iter().try_for_each(|cost| write!(out, " --switch-cost {cost}"))?;
         let Ballast { storms, worlds } = self.ballast;
         if !self.ballast.is_empty() {
             write!(out, " --storms {storms} --worlds {worlds}")?;
@@ -346,6 +350,11 @@ impl Report {
     /// Whether the story was told to its end and no rule was broken.
     pub fn passed(&self) -> bool {
         self.errors.is_empty() && self.verdicts.iter().all(Verdict::is_clean)
+    }
+
+    /// How often the judge has seen what this figure counts.
+    pub fn figure(&self, name: &str) -> u64 {
+        self.verdicts.iter().filter_map(|verdict| verdict.figures.get(name)).sum()
     }
 }
 

@@ -75,7 +75,8 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     let mut session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
     session.followers = if remote.load.followers { FOLLOWERS_ELSEWHERE } else { &[] };
     (session.speaks_arrow, session.loads) = (remote.load.arrow, remote.load.loads);
-    (session.has_rides, session.ids) = (remote.load.rides, remote.load.ids());
+    (session.has_rides, session.ids, session.switch_cost) =
+        (remote.load.rides, remote.load.ids(), remote.load.switch_cost);
     session.has_freight = remote.load.freight;
     let has_healed = thread::scope(|scope| {
         remote.ballast.lay(scope, &session, &mut rng).map(|()| {

@@ -80,7 +80,7 @@ pub fn outgrown(stage: &mut Stage) -> Result<()> {
 }
 
 fn weighted(name: &str) -> Named {
-    Named { name: name.to_owned(), generation: 0, kind: Kind::Weighted, ids: Ids::Numbers }
+    Named { name: name.to_owned(), generation: 0, kind: Kind::Weighted, ids: Ids::Numbers, switch_cost: None }
 }
 
 fn create(caller: &mut Caller, graph: &Named) -> Option<()> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_betweenness::{Betweenness, Effort};
-use roundhouse_matching::Matching;
-use roundhouse_model::{Batch, CellId, Grid, LayoutId, Update};
+use roundhouse_matching::{Exact, Filter, Matching};
+use roundhouse_model::{Batch, CellId, Grid, Update, mix};
 use roundhouse_plan::{BETWEENNESS, MATCHING};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Cell, Change, Key, Lockstep, Measure, Moment, Setup, View};
@@ -30,17 +30,46 @@ struct Job {
     summary: Bytes,
 }
 
+/// Whose jobs are damaged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Method {
+    Auction,
+    Filter,
+    Exact,
+    Betweenness,
+}
+
 /// A load, and then some changes.
-fn record(id: LayoutId) -> (Arc<dyn Measure>, Vec<Job>) {
-    let setup = Setup { seed: 1, grid: Grid::new(2, 2), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
-    let (measure, batches): (Arc<dyn Measure>, _) = if id == MATCHING {
-        let mut graph = Workload::wide(1_000, 1);
-        (Arc::new(Matching::new(setup)), vec![graph.load(usize::MAX), graph.stream(200), graph.stream(10), Vec::new()])
-    } else {
-        let mut graph = Traffic::new(roads(100, 1), 1);
-        // The first two jobs take the two short ways of small graphs, and the others the long one.
-        let measure = Betweenness::new(setup).with_effort(Effort { small_edges_max: 4, ..Effort::USUAL });
-        (Arc::new(measure), vec![graph.load(1), graph.load(30), graph.load(usize::MAX), graph.stream(5)])
+fn record(method: Method) -> (Arc<dyn Measure>, Vec<Job>) {
+    let grid = if method == Method::Exact { Grid::new(1, 1) } else { Grid::new(2, 2) };
+    let setup = Setup { seed: 1, grid, cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
+    let (measure, batches): (Arc<dyn Measure>, _) = match method {
+        Method::Auction => {
+            let mut graph = Workload::wide(1_000, 1);
+            (
+                Arc::new(Matching::new(setup)),
+                vec![graph.load(usize::MAX), graph.stream(200), graph.stream(10), Vec::new()],
+            )
+        }
+        Method::Filter | Method::Exact => {
+            let (matching, switch_cost) = (Matching::new(setup).weighted(true).with_costs(None, 30), Some(30));
+            // A graph that is solved whole passes no filter, so that one has many light edges too.
+            let (matching, light_edges) = match method {
+                Method::Filter => (matching.filtered(Filter { switch_cost }), 8_200),
+                _ => (matching.solved_exactly(Exact { switch_cost, ..Exact::default() }), 0),
+            };
+            let light = (0..light_edges).map(|number| Update::weighted(100 + number / 91, 100 + number % 91, 1));
+            let bid = |number| Update::weighted(mix(number) % 100, mix(!number) % 80, 1 + (mix(number) >> 54) as u32);
+            let load = (0..300).map(bid).chain(light).chain([Update::capacity(0, 5)]).collect();
+            let changes = (300..400).map(bid).chain([Update::claim(bid(0).src, bid(0).dst, 7)]).collect();
+            (Arc::new(matching), vec![load, changes, (400..430).map(bid).collect(), Vec::new()])
+        }
+        Method::Betweenness => {
+            let mut graph = Traffic::new(roads(100, 1), 1);
+            // The first two jobs take the two short ways of small graphs, and the others the long one.
+            let measure = Betweenness::new(setup).with_effort(Effort { small_edges_max: 4, ..Effort::USUAL });
+            (Arc::new(measure), vec![graph.load(1), graph.load(30), graph.load(usize::MAX), graph.stream(5)])
+        }
     };
     let (mut grid, lanes) = (Lockstep::new(measure.clone()), measure.lanes_of(VICTIM));
     let run = |(batch, mut updates): (u64, Vec<Update>)| {
@@ -77,8 +106,8 @@ impl Job {
 ///
 /// A cell may stop at a message that contradicts what it knows. Such a message has passed two checksums and comes from a
 /// node of this cluster, so it shows a bug, and going on could publish a wrong result.
-pub(super) fn messages(id: LayoutId) -> Target {
-    let ((measure, jobs), mut samples) = (record(id), Vec::new());
+pub(super) fn messages(method: Method) -> Target {
+    let ((measure, jobs), mut samples) = (record(method), Vec::new());
     for (number, job) in jobs.iter().enumerate() {
         for (round, (_, inbox)) in job.inboxes.iter().enumerate() {
             let messages = inbox.iter().enumerate();
@@ -95,8 +124,9 @@ pub(super) fn messages(id: LayoutId) -> Target {
 }
 
 /// An input is a checkpoint's file without its checksum, which is added, so that the damage gets past it.
-pub(super) fn checkpoints(id: LayoutId) -> Target {
-    let ((measure, jobs), disk) = (record(id), SimDisk::new(0).mount());
+pub(super) fn checkpoints(method: Method) -> Target {
+    let ((measure, jobs), disk) = (record(method), SimDisk::new(0).mount());
+    let id = if method == Method::Betweenness { BETWEENNESS } else { MATCHING };
     let (which, key) = (Holding { measure: id, cell: VICTIM, batch: Batch(1) }, Key::first(0, 0));
     let mut history = History::new(disk.clone());
     history.begin(which.batch);
@@ -123,7 +153,10 @@ pub(super) fn checkpoints(id: LayoutId) -> Target {
 
 /// A summary that decodes must encode to the same bytes.
 pub(super) fn summaries() -> Target {
-    let samples = [MATCHING, BETWEENNESS].into_iter().flat_map(|id| record(id).1).map(|job| job.summary);
+    let samples = [Method::Auction, Method::Exact, Method::Betweenness]
+        .into_iter()
+        .flat_map(|it| record(it).1)
+        .map(|job| job.summary);
     Target::new(samples, |input| {
         let exactness = roundhouse_matching::Exactness::decode(input);
         let matching = roundhouse_matching::Summary::decode(input)

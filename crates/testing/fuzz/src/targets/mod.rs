@@ -7,7 +7,7 @@ mod messages;
 mod operators;
 mod sockets;
 
-use roundhouse_plan::{BETWEENNESS, MATCHING};
+use self::measures::Method;
 
 use crate::Target;
 
@@ -36,13 +36,16 @@ targets! {
     peers => sockets::peers(),
     messages => messages::all(),
     summaries => measures::summaries(),
-    matching_letters => measures::messages(MATCHING),
-    betweenness_letters => measures::messages(BETWEENNESS),
+    matching_letters => measures::messages(Method::Auction),
+    filter_letters => measures::messages(Method::Filter),
+    betweenness_letters => measures::messages(Method::Betweenness),
     // From a node's own disk.
     identity => disk::identity(),
     log_files => disk::log_files(),
-    matching_checkpoints => measures::checkpoints(MATCHING),
-    betweenness_checkpoints => measures::checkpoints(BETWEENNESS),
+    matching_checkpoints => measures::checkpoints(Method::Auction),
+    filter_checkpoints => measures::checkpoints(Method::Filter),
+    exact_checkpoints => measures::checkpoints(Method::Exact),
+    betweenness_checkpoints => measures::checkpoints(Method::Betweenness),
     // From an operator.
     configuration => operators::configuration().of_any_length(),
     keys => operators::keys().of_any_length(),

@@ -90,8 +90,9 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         edges::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
         let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
         good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
-        let results = repeatable::check(&truth, plan, &sim.machines.layouts).map_err(of(Promise::Repeatable))?;
-        steady::check(&truth, &results, plan.cluster().blocks).map_err(of(Promise::Steady))?;
+        let calm = || repeatable::check(&truth, plan, &sim.machines.layouts);
+        let results = sim.machines.world.newest_format.applying_to(calm).map_err(of(Promise::Repeatable))?;
+        steady::check(&truth, &results, plan.cluster()).map_err(of(Promise::Steady))?;
     }
     liveness
 }

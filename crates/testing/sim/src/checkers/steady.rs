@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use roundhouse_plan::Cluster;
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Switch;
 
@@ -9,16 +10,21 @@ use super::repeatable::CalmResult;
 use super::truth::Truth;
 use super::{Verdict, require};
 
-/// A job of blocks that has had more exchanges may give P10 up for P4.
+/// A job of blocks that has had more exchanges may give P10 up for P4, and then reports no switch cost.
 const STEADY_EXCHANGES_MAX: u32 = 20;
 
-/// The auction states no switch cost unless it is filtered, and its results are then not judged.
-pub(super) fn check(truth: &Truth, results: &[CalmResult], has_blocks: bool) -> Verdict {
+/// The auction without a filter states no switch cost, and is known to break P10. Its results are not judged.
+pub(super) fn check(truth: &Truth, results: &[CalmResult], cluster: &Cluster) -> Verdict {
+    let is_filtered = cluster.filter || cluster.compat_switch_cost.is_some();
     let mut graph = truth.empty_graph();
     for (batch, (old, new)) in truth.batches.iter().skip(1).zip(results.iter().zip(results.iter().skip(1))) {
         let (capacities, mut interrupted) = (BTreeMap::from_iter(graph.capacities()), BTreeSet::new());
         batch.updates.iter().for_each(|&update| graph.apply_watching(update, |edge| _ = interrupted.insert(edge)));
-        let Some(exactness) = new.exactness.filter(|_| !has_blocks || new.exchanges <= STEADY_EXCHANGES_MAX) else {
+        require!(new.exactness.is_some() || !is_filtered, "batch {} states no switch cost", batch.number);
+        let may_have_thawed = cluster.blocks && new.exchanges > STEADY_EXCHANGES_MAX;
+        let Some(exactness) =
+            new.exactness.filter(|it| !may_have_thawed || it.is_exact || it.switch_cost_hundredths > 0)
+        else {
             continue;
         };
         // A claim may have ended and been granted again within the batch, and that changes no pair.

@@ -15,6 +15,8 @@ pub(crate) struct Load {
     pub(crate) depots: Option<u64>,
     /// Each producer first joins every two of this many further depots.
     pub(crate) joined_depots: u64,
+    /// Whether the producer first inserts so many edges that the matching is no longer solved whole.
+    pub(crate) has_ballast: bool,
     /// The most updates in seven requests of eight.
     pub(crate) usual_updates_max: usize,
     /// The most in the eighth.
@@ -62,6 +64,11 @@ impl Load {
         };
         (0..count).map(update).collect()
     }
+}
+
+/// A few light stars, which cost the checkers little. Storms may wear them down to a graph that is small again.
+pub(super) fn ballast() -> Vec<Update> {
+    (0..8_300).map(|number| Update::insert(number % 4, 4 + number)).collect()
 }
 
 fn timed_update((left, right): (u64, u64), ttl_ms_max: u32, rng: &mut Rng) -> Update {

@@ -3,7 +3,7 @@
 use roundhouse_model::{Op, Update, mix};
 
 use super::dispatchers::Dispatcher;
-use super::load::{Load, route_updates};
+use super::load::{Load, ballast, route_updates};
 use super::{Client, Shared};
 use crate::{Answer, Ask, Request};
 
@@ -56,12 +56,14 @@ impl Client for Producer {
                 return Some(Ask::Write(saved));
             }
             let is_joining = self.load.joined_depots > 0 && self.saved_count == 0;
-            let depots = self.load.depots.filter(|_| is_joining || shared.rng.u8(..3) == 0);
+            let is_ballast = self.load.has_ballast && self.name == 1 && self.saved_count == 0;
+            let depots = self.load.depots.filter(|_| !is_ballast && (is_joining || shared.rng.u8(..3) == 0));
             let updates = match depots {
                 Some(_) if is_joining => {
                     (0..self.load.joined_depots).flat_map(|a| (0..a).map(move |b| Update::insert(a, b))).collect()
                 }
                 Some(depots) => route_updates(depots, &mut shared.rng),
+                None if is_ballast => ballast(),
                 None if self.is_janitor => {
                     shared.refusal_count = 0;
                     (0..self.load.vertices).map(|left| Update::on_vertex(Op::DeleteLeft, mix(left))).collect()

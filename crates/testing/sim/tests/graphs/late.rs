@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::{SECOND, ask, create};
 
 /// The format of 0.4.0.
-const OLD: FormatVersion = FormatVersion(17);
+pub(super) const OLD: FormatVersion = FormatVersion(17);
 const CLAIMS: &str = "graphs/city/matching/claims";
 
 /// A cluster in `format` with the matching `city`, whose one edge (1, 41) is published.
@@ -25,7 +25,7 @@ fn start(manual_batches: bool, format: FormatVersion) -> Simulation {
 }
 
 /// Restarts all nodes with a program whose newest format is this.
-fn restart(sim: &mut Simulation, format: FormatVersion) {
+pub(super) fn restart(sim: &mut Simulation, format: FormatVersion) {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.kill(node));
     sim.machines.world.newest_format = format;
     sim.machines.start_all();
@@ -40,11 +40,11 @@ fn succeed(sim: &mut Simulation, method: Method, path: &str, body: &str) -> Valu
     answer
 }
 
-fn get(sim: &mut Simulation, path: &str) -> Value {
+pub(super) fn get(sim: &mut Simulation, path: &str) -> Value {
     succeed(sim, Method::GET, path, "")
 }
 
-fn post(sim: &mut Simulation, path: &str, body: &str) -> Value {
+pub(super) fn post(sim: &mut Simulation, path: &str, body: &str) -> Value {
     succeed(sim, Method::POST, path, body)
 }
 

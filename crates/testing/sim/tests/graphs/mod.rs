@@ -4,6 +4,7 @@ mod dropped;
 mod late;
 mod moves;
 mod requests;
+mod steady;
 mod troubled;
 
 use std::time::Duration;

@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use roundhouse_plan::Cluster;
 
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
-// Those that are off by default are `round_delay`, `manual_batches`, `blocks`, `filter`, `twins` and `json_messages`. The fields of the same names
+// Those that are off by default are `round_delay`, `manual_batches`, `filter`, `twins` and `json_messages`. The fields of the same names
 // in core/plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
@@ -36,11 +36,11 @@ pub struct Settings {
     /// Has that pause come straight after each update, and not four jobs later. It saves CPU, and loads wait longer for their pairs.
     #[arg(long)]
     pub polish_at_once: bool,
-    /// Solves large matchings in blocks, which keep pairs steadier than the auction and take more CPU. It cannot be changed later.
-    #[arg(long)]
+    /// Only for a cluster that 0.4.0 has started with it.
+    #[arg(long, hide = true)]
     pub blocks: bool,
     /// Puts the unfinished filter before the auction's results. It cannot be changed later.
-    #[arg(long, hide = true, conflicts_with = "blocks")]
+    #[arg(long, hide = true)]
     pub filter: bool,
     /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up, and from three of 1 GB while there is room].
     #[arg(long)]

@@ -145,6 +145,11 @@ impl Up {
     fn new_plan(&self, dir: &Path) -> Result<Plan> {
         let count = self.nodes.with_context(|| format!("{} has no cluster yet: give --nodes", dir.display()))?;
         ensure!(self.zones <= Some(count), "every zone needs a node");
+        ensure!(
+            !self.settings.blocks,
+            "blocks are retired, as their jobs could stall and undo pairs at a loss. Leave --blocks out: \
+             a graph with a `switch_cost` now keeps its pairs steady at any size"
+        );
         let block = Block::claim(dir)?;
         let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.

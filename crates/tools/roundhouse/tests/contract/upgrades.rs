@@ -334,6 +334,17 @@ fn folders_of_format_17_with_blocks_open_whole() {
 }
 
 #[test]
+fn a_new_cluster_refuses_blocks_and_says_why() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = roundhouse("up --nodes 1 --blocks", dir.path());
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("blocks are retired"),
+        "{output:?}"
+    );
+    assert!(!dir.path().join("config.json").exists());
+}
+
+#[test]
 fn folders_of_format_17_open_whole_near_the_end_of_a_move() {
     opens_whole("0.4.0/importing");
 }

@@ -67,6 +67,17 @@ impl Layouts<'_> {
             .then(|| self.prospect(graph, Reason::Light, shape, allowance_bytes))
     }
 
+    /// The auction on the grid that the graph `id` has, if blocks still solve it. Their cells take more room than its own will.
+    pub(super) fn leaving_blocks(&self, id: LayoutId) -> Option<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let old = cluster_state.placement().measures[&id].graph.layout;
+        let is_due = old.has_blocks && !cluster_state.allows_blocks() && !cluster_state.has_promises();
+        let graph = is_due.then(|| self.subject(id))?.filter(|it| it.kind.has_exact_method() && !it.is_exact())?;
+        let (_, policy) = self.shape(&graph, old.setup.grid);
+        let shape = self.rehashed(&graph, (old, policy));
+        Some(self.prospect(&graph, Reason::HasBlocks, shape, old.setup.cell_bytes_max))
+    }
+
     /// The other method on one cell for the graph `id`, if that is exact. It keeps to its quota.
     ///
     /// No grid is chosen by that, so it need not wait for nodes that come and go.

@@ -59,7 +59,7 @@ impl<'a> Caller<'a> {
 
     /// Creates a graph that a story cannot do without.
     pub fn create(&mut self, name: &str, generation: u32, kind: Kind) -> Result<Named> {
-        let graph = Named { name: name.to_owned(), generation, kind, ids: self.session.ids };
+        let graph = Named { name: name.to_owned(), generation, kind, ids: self.session.ids, switch_cost: None };
         let answer = self.administer(&graph, &Call::Create);
         ensure!(answer.is_some_and(|(answer, _)| answer.status <= 201), "{graph:?} was not created");
         Ok(graph)

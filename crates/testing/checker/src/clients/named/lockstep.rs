@@ -27,7 +27,7 @@ impl<'a> Lockstep<'a> {
     /// Creates the graph.
     pub fn new(session: &'a Session, rng: &mut Rng) -> Result<Self> {
         let (mut caller, kind) = (Caller::impatient(session, rng), Kind::Weighted);
-        let graph = Named { name: "bids".to_owned(), generation: 0, kind, ids: session.ids };
+        let graph = Named { name: "bids".to_owned(), generation: 0, kind, ids: session.ids, switch_cost: None };
         caller.administer(&graph, &Call::Create).context("no graph was created")?;
         Ok(Lockstep { caller, graph, market: Market { kind, loads: session.loads } })
     }

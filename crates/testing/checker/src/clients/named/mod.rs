@@ -81,8 +81,8 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
             graphs.into_iter().chain(session.has_rides.then_some(("rides", Kind::Rides, DISPATCHERS / 2)))
         {
             let ids = if kind == Kind::Rides { Ids::Texts } else { session.ids };
-            let (graph, caller) =
-                (Named { name: name.to_owned(), generation: 0, kind, ids }, Caller::new(session, &mut rng));
+            let graph = Named { name: name.to_owned(), generation: 0, kind, ids, switch_cost: session.switch_cost };
+            let caller = Caller::new(session, &mut rng);
             let shared = Shared { graph, market: Market { kind, loads: session.loads }, saved: AtomicU64::new(0) };
             scope.spawn(move || shared.run(caller, dispatchers));
         }

@@ -12,7 +12,13 @@ pub fn come_and_go(mut caller: Caller, tenant: usize, kinds: &[Kind]) {
     let (mut names, mut last_id) = (0, None);
     for generation in 0.. {
         let kind = kinds[caller.rng.usize(..kinds.len())];
-        let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind, ids: caller.session.ids };
+        let graph = Named {
+            name: format!("tenant_{tenant}-{names}"),
+            generation,
+            kind,
+            ids: caller.session.ids,
+            switch_cost: None,
+        };
         // A creation or drop that is still on its way could strike the next graph of that name, and rightly so.
         names += u32::from(live_once(&mut caller, &graph, &mut last_id) != Some(false));
         if !caller.session.rest(Duration::from_millis(caller.rng.u64(..300))) {

@@ -20,6 +20,10 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
                 Kind::Rides => json!({"measure": "matching", "decimals": 2, "objective": "min_cost",
                                       "unmatched_cost": UNMATCHED_CENTS / 100}),
             };
+            if let Some(cost) = graph.switch_cost {
+                let is_in_cents = graph.kind == Kind::Rides;
+                definition["switch_cost"] = if is_in_cents { (f64::from(cost) / 100.0).into() } else { cost.into() };
+            }
             if graph.ids == Ids::Texts {
                 definition["ids"] = "text".into();
             }

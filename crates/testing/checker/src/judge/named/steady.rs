@@ -9,9 +9,6 @@ use crate::judge::{Rule, Verdict};
 use crate::record::{At, Call, Settings, View};
 use crate::reference::{Claim, Pair, Side, UNMATCHED_CENTS};
 
-/// A job of blocks that has had more exchanges may give P10 up for P4.
-const STEADY_ROUNDS_MAX: u64 = 20;
-
 /// What a replay remembers, so that it can hold a result against the one before.
 #[derive(Default)]
 pub struct Past {
@@ -59,6 +56,7 @@ impl Past {
         let (Some((exchange, summary)), Some(claims)) = (life.summary_at(number), claims) else { return };
         let (Some(steadiness), mut findings) = (summary.steadiness.0, Vec::new()) else { return };
         findings.push(result.check_cost_bound(summary, &claims));
+        findings.extend(life.graph.switch_cost.map(|cost| check_stated_cost(steadiness, cost, verdict)));
         if let Some((earlier, Some(old_claims))) = last
             && let (Some(old), Some(new)) = (life.pairs_at(earlier), life.pairs_at(number))
             && life.are_consecutive(earlier, number)
@@ -71,11 +69,9 @@ impl Past {
             let is_exempt = |&(left, right): &Pair| {
                 exempt.contains(&(Side::Left, left)) || exempt.contains(&(Side::Right, right)) || is_lowered(right)
             };
-            // The contract's exceptions. The auction publishes chains of evictions that it has not finished.
-            let may_lose = steadiness.hundredths() == 0
-                && !steadiness.exact
-                && !self.settings.has_filter
-                && (!self.settings.has_blocks || summary.summary.rounds > STEADY_ROUNDS_MAX);
+            // A known issue: without a filter, the auction publishes chains of evictions that it has not finished.
+            let is_filtered = self.settings.has_filter || life.graph.switch_cost.is_some();
+            let may_lose = !is_filtered && steadiness.hundredths() == 0 && !steadiness.exact;
             for part in parts(&standing, &missing(new, old)).iter().filter(|it| !it.iter().flatten().any(is_exempt)) {
                 (!part[0].is_empty() && steadiness.hundredths() > 0).then(|| verdict.count("switches"));
                 match result.check_switch(part, steadiness) {
@@ -94,6 +90,14 @@ impl Past {
             verdict.breach(rule, format!("{exchange}: {what:.600}"));
         }
     }
+}
+
+/// A result has its definition's switch cost, or a lower one if P4 needs that.
+fn check_stated_cost(steadiness: Steadiness, defined: u32, verdict: &mut Verdict) -> Finding {
+    (steadiness.hundredths() < 100 * u64::from(defined)).then(|| verdict.count("lowered switch costs"));
+    require(steadiness.hundredths() <= 100 * u64::from(defined), Rule::P10Steady, || {
+        format!("{steadiness:?} is above the definition's {defined}")
+    })
 }
 
 /// The connected parts of a change, each as the pairs that it has undone and those that it has made.

@@ -13,7 +13,13 @@ pub(super) fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> 
     at(
         second,
         Request::Named(
-            Named { name: "bids".to_owned(), generation: 0, kind: Kind::Weighted, ids: Default::default() },
+            Named {
+                name: "bids".to_owned(),
+                generation: 0,
+                kind: Kind::Weighted,
+                ids: Default::default(),
+                switch_cost: None,
+            },
             call,
         ),
         outcome,
@@ -63,7 +69,7 @@ fn edges(batch: u64, degree: u64, edges: &[(u64, u64, u32)]) -> Event {
     view(View::Edges(Side::Right, 8, 2), batch, json!({"batch": batch, "degree": degree, "edges": edges}))
 }
 
-fn opening() -> Vec<Event> {
+pub(super) fn opening() -> Vec<Event> {
     let inserts = EDGES.map(|(left, right, weight)| Line::Edges(Insert(left, right, weight)));
     vec![
         call(1, Call::Create, ok(None, json!({"batch": 1})).map(|answer| Answer { status: 201, ..answer })),

@@ -9,7 +9,10 @@ const EDGES: [(u64, u64, u32); 3] = [(1, 7, 0), (1, 8, 950), (2, 7, 125)];
 fn call(second: u64, call: Call, outcome: Result<Answer, String>) -> Event {
     at(
         second,
-        Request::Named(Named { name: "rides".to_owned(), generation: 0, kind: Kind::Rides, ids: Ids::Texts }, call),
+        Request::Named(
+            Named { name: "rides".to_owned(), generation: 0, kind: Kind::Rides, ids: Ids::Texts, switch_cost: None },
+            call,
+        ),
         outcome,
     )
 }

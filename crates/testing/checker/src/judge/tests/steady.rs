@@ -1,6 +1,6 @@
 //! P10, `exact`, and the proof by prices.
 
-use super::named::{BOOKED, PAIRS, assert_breaks, call, claim, result, save, sums_up, view};
+use super::named::{BOOKED, PAIRS, assert_breaks, call, claim, opening, result, save, sums_up, view};
 use super::*;
 use crate::reference::{Claim, Line};
 
@@ -32,16 +32,27 @@ fn p10_catches_a_change_that_gains_less_than_the_switch_cost() {
     assert_breaks(&[P10Steady], &released(&[], &[(1, 7), (3, 8)], 0.01, false));
 }
 
+/// Whether P10 catches these `events` and all before them, in a graph that is defined with this `switch_cost`.
+fn is_caught(switch_cost: Option<u32>, events: &[Event]) -> bool {
+    let mut record = [&honest(), &opening(), events].concat();
+    for event in &mut record {
+        if let Event::Exchange(Exchange { request: Request::Named(graph, _), .. }) = event {
+            graph.switch_cost = switch_cost;
+        }
+    }
+    judge(&record).breaches.contains_key(&P10Steady)
+}
+
 #[test]
-fn p10_lets_no_short_job_of_blocks_change_for_a_loss() {
-    let loss = released(&[], &[(1, 7), (3, 8)], 0.0, false);
-    assert_breaks(&[], &loss);
-    let blocks = Event::Settings(Settings { has_blocks: true, ..Settings::default() });
-    assert_breaks(&[P10Steady], &[vec![blocks], loss].concat());
+fn p10_lets_no_graph_with_a_switch_cost_change_for_a_loss_whatever_it_reports() {
+    assert!(is_caught(Some(4), &released(&[], &[(1, 7), (3, 8)], 0.0, false)));
+    assert!(!is_caught(Some(4), &released(&[], &SWITCHED, 4.0, false)));
+    assert!(is_caught(Some(3), &released(&[], &SWITCHED, 4.0, false)));
 }
 
 #[test]
 fn p10_lets_no_filtered_job_change_for_a_loss() {
+    assert_breaks(&[], &released(&[], &[(1, 7), (3, 8)], 0.0, false));
     let filter = Event::Settings(Settings { has_filter: true, ..Settings::default() });
     assert_breaks(&[P10Steady], &[vec![filter], released(&[], &[(1, 7), (3, 8)], 0.0, false)].concat());
 }
