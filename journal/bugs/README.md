@@ -41,7 +41,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
 | [stale-placement-loses-fields](stale-placement-loses-fields.md) | After a restart of all nodes, workers built cells from a placement without its newer fields |
 | [storms-on-a-sparse-graph](storms-on-a-sparse-graph.md) | Storms on a sparse graph once held results up for 4.7 s. **Cause not found** |
-| [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undoes pairs for far less than its switch cost. **Open** |
+| [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undid pairs for far less than its switch cost |
 | [tls-passes-its-share](tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
 | [whole-solves-stall-a-stream](whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
 | [a-capacity-ends-a-load](a-capacity-ends-a-load.md) | A new capacity was counted as a new weight |
@@ -54,6 +54,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
+| [auction-undoes-pairs-at-a-loss](auction-undoes-pairs-at-a-loss.md) | The auction publishes chains of evictions half done, unless its graph has a `switch_cost`. **Open** |
 
 | connectors and the chart | |
 |---|---|

@@ -1,3 +1,14 @@
+# A large graph undid pairs for far less than its switch cost
+
+> Area: the matching. Status: fixed. Summary: The auction undid pairs for far less than its switch cost
+
+**Found by** a tester of the fixes.
+
+**How it showed.** 8,000 loads with 30 offers each had an `unmatched_cost` of 1,000 and a `switch_cost` of 200, and were at rest. After each further poor offer, up to 1,065 pairs were undone, for 40 to 100 each.
+0.2.0 does the same. Every such result weighed more than the last.
+
+**Cause.** By reading: each bid pays the switch cost at the prices of its moment, and those prices are only estimates. Nothing compares a whole result's gain with the pairs that it undoes.
+
 **Fix.** From format 18, every graph on the auction whose definition has a `switch_cost` runs behind [the filter](../filter.md), and reports its S. `MatchingKind::filter` decides that from the definition alone.
 So a graph of 0.4.0 gets it with its first job after the upgrade, without a move, and a restored or moved graph has it too. The filter's note has the cost.
 
