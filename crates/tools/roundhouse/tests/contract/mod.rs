@@ -14,6 +14,7 @@ mod growth;
 mod http;
 mod ids;
 mod late;
+mod markets;
 mod model;
 mod reading;
 mod routes;

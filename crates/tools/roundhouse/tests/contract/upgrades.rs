@@ -90,7 +90,7 @@ fn stopped_cluster(story: &str) -> (Cluster, Record) {
     (cluster, record)
 }
 
-fn insist(ask: impl Fn() -> Answer) -> Answer {
+pub(super) fn insist(ask: impl Fn() -> Answer) -> Answer {
     eventually("an answer", || Some(ask()).filter(|answer| ![429, 503].contains(&answer.status)))
 }
 
