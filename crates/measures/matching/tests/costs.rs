@@ -210,32 +210,3 @@ fn a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes() {
     let (undone, gain) = (pairs.difference(&grid.pairs).count() as u64, grid.summary.weight - weight);
     assert!(gain >= undone * 200, "it undoes {undone} pairs for under the switch cost: {gain} in all");
 }
-
-#[test]
-fn probe_free() {
-    let num = |name: &str, usual: u64| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let (loads, carriers, degree) = (num("LOADS", 3000), num("CARRIERS", 3000), num("DEGREE", 21));
-    let k = num("K", u32::MAX.into()) as u32;
-    let mut grid = Checked::with_costs(setup(1, (2, 2), num("KIB", 2048) << 10), Some(k), 0);
-    if num("FILTER", 0) > 0 {
-        grid = grid.with_measure(|it| it.filtered(Default::default()));
-    }
-    let coin = Coin::new(1);
-    let edge = |i: u64| Update::weighted(coin.below(3 * i + 2, loads), coin.below(3 * i, carriers), k - 1 - coin.below(3 * i + 1, 998) as u32);
-    let all = Vec::from_iter((0..loads * degree).map(edge));
-    all.chunks(all.len() / 20).for_each(|part| _ = grid.run(part));
-    for turn in 0..num("TURNS", 10) {
-        let mut updates = Vec::from_iter(grid.pairs.iter().step_by(30 + turn as usize).map(|it| Update::delete(it.0, it.1)));
-        updates.extend((0..loads / 30).map(|i| edge((100 + turn) * loads + i)));
-        grid.run(&updates);
-    }
-    let mut waits = vec![grid.waiting_count()];
-    while grid.unfinished {
-        grid.run(&[]);
-        waits.push(grid.waiting_count());
-    }
-    let runs = Vec::from_iter(waits.chunk_by(|a, b| a == b).map(|it| format!("{}x{}", it[0], it.len())));
-    let best = grid.graph.problem().optimum();
-    let cost = |size: u64, weight: u64| size * u64::from(k) - weight;
-    println!("PROBE {} jobs; size {} of {}, cost {} of {}: {}", waits.len(), grid.summary.size, best.pairs.len(), cost(grid.summary.size, grid.summary.weight), cost(best.pairs.len() as u64, best.weight), runs.join(" "));
-}

@@ -20,8 +20,6 @@ pub const SOLVING_CELLS_MAX: usize = 16;
 pub const REST_JOBS: u32 = 16;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 pub const IDLE_JOBS_MAX: u32 = 24;
-/// With costs, pairs that have stood for so many jobs of a rest are filled.
-pub const STALE_JOBS: u32 = 8;
 /// A gap between the bound and the weight is wide if it is over a sixteenth of the weight.
 pub const WIDE_GAP_SHARE: u64 = 16;
 /// In this job of a rest, a wide gap has every vertex called; and again every so many.
@@ -63,9 +61,6 @@ pub struct Carried {
     pub refinement: Refinement,
     #[serde(with = "Since::<18>")]
     pub is_steady: bool,
-    /// Jobs without updates that have left the pairs as they were. A fill takes it past [`STALE_JOBS`].
-    #[serde(with = "Since::<18>")]
-    pub stale_jobs: u32,
 }
 
 impl Carried {

@@ -20,7 +20,7 @@ use roundhouse_model::Round;
 use roundhouse_rounds::Outcome;
 
 use super::carried::{
-    Carried, IDLE_JOBS_MAX, LATER_LOOK_JOBS, REST_JOBS, SECOND_LOOK_JOB, SMALL_EDGES_MAX, SOLVING_CELLS_MAX, STALE_JOBS,
+    Carried, IDLE_JOBS_MAX, LATER_LOOK_JOBS, REST_JOBS, SECOND_LOOK_JOB, SMALL_EDGES_MAX, SOLVING_CELLS_MAX,
     WIDE_GAP_SHARE, fits,
 };
 use super::hubs;
@@ -473,21 +473,12 @@ impl Job {
         }
         let is_astray = self.shown.is_some_and(|shown| shown.digest != totals.sums.pairs.digest);
         // A fill that has not beaten an earlier cut is made again from that one.
-        let is_over = (counts.work == 0 && self.mode == Mode::Closing) || (self.is_filled && (self.has_taken || measure.batching == Batching::Stream));
+        let is_over = (counts.work == 0 && self.mode == Mode::Closing) || (self.is_filled && self.has_taken);
         if is_astray && is_over && !self.has_retreated {
             self.has_retreated = true;
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
-        if self.is_fill_due(measure, totals, carried) {
-            return Some(self.enter(Phase::Filling, step, Order::StopBidding));
-        }
         self.waits_for_room(measure, totals).then_some(Order::None)
-    }
-
-    /// With costs, the auction's own pairs can stay lighter than the published ones for hundreds of jobs. Those must not keep free pairs waiting.
-    fn is_fill_due(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
-        let is_stale = carried.stale_jobs == STALE_JOBS && totals.counts.updates == 0 && !self.has_taken;
-        is_stale && measure.unmatched_cost.is_some() && totals.counts.work > 0 && self.fills == 0 && !self.has_retreated && !self.has_gathered
     }
 
     pub fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
@@ -636,12 +627,6 @@ impl Job {
         let is_same = counts.updates == 0 && pairs.digest == carried.pairs.digest;
         *carried = Carried {
             is_steady: if self.has_solution { self.is_steady } else { carried.is_steady && is_same },
-            stale_jobs: match self.fills {
-                _ if roundhouse_model::FormatVersion::in_use().0 < 18 || measure.batching == Batching::Manual => 0,
-                1.. => STALE_JOBS + 1,
-                0 if is_same => carried.stale_jobs.saturating_add(1),
-                0 => 0,
-            },
             has_prices,
             refinement,
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, effort)
