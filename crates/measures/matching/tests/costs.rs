@@ -210,3 +210,18 @@ fn a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes() {
     let (undone, gain) = (pairs.difference(&grid.pairs).count() as u64, grid.summary.weight - weight);
     assert!(gain >= undone * 200, "it undoes {undone} pairs for under the switch cost: {gain} in all");
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "free at both ends"]
+fn with_costs_no_load_stays_beside_a_free_carrier_for_long_after_the_last_update() {
+    let (mut grid, coin) = (Checked::with_costs(setup(1, (2, 2), 2 << 20), Some(u32::MAX), 0), Coin::new(1));
+    let edge = |i: u64| {
+        let [left, right] = [2, 0].map(|part| coin.below(3 * i + part, 3000));
+        Update::weighted(left, right, u32::MAX - 1 - coin.below(3 * i + 1, 998) as u32)
+    };
+    Vec::from_iter((0..63_000).map(edge)).chunks(3150).for_each(|part| _ = grid.run(part));
+    let jobs = (0..100).map(|_| (grid.run(&[]), grid.waiting_count()).1);
+    let longest = Vec::from_iter(jobs).split(|&count| count == 0).map(<[_]>::len).max();
+    assert!(longest < Some(50), "edges are free at both ends for {longest:?} results");
+}

@@ -118,4 +118,10 @@ fn a_small_graph_says_that_it_is_exact_by_its_switch_cost_also_at_rest() {
         assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
         grid.grid.reload(CellId(0));
     }
+    grid.move_to(Checked::with_costs(setup(2, (2, 2), ROOMY), None, 50).measure);
+    for _ in 0..3 {
+        let exactness = Exactness::decode(&grid.run(&[]).outcome.summary);
+        assert_eq!(exactness, Some(Exactness { switch_cost_hundredths: 5000, is_exact: true }), "after a move");
+        assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
+    }
 }

@@ -624,6 +624,7 @@ impl Job {
         let usual = effort(cell_items, cell_updates, quiet_jobs);
         let effort = if counts.updates > 0 { refinement.of_effort(usual, pairs.weight, gap) } else { usual };
         let effort = effort.min(effort_max(cell_items, cell_updates, quiet_jobs));
+        let is_import_rough = counts.imported > 0 && (has_costs || whole::states_switch_cost(measure, totals));
         let is_same = counts.updates == 0 && pairs.digest == carried.pairs.digest;
         *carried = Carried {
             is_steady: if self.has_solution { self.is_steady } else { carried.is_steady && is_same },
@@ -631,7 +632,7 @@ impl Job {
             refinement,
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, effort)
                 .filter(|_| measure.batching == Batching::Stream),
-            is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
+            is_rough: if self.has_gathered { is_rough } else { carried.is_rough || is_import_rough },
             passes_left,
             items,
             capacities: totals.sums.capacities.count,

@@ -99,6 +99,12 @@ pub fn describe(summary: Summary, are_steady: bool, measure: &Matching) -> Bytes
     if is_told { exactness.encode_after(&summary) } else { summary.encode() }
 }
 
+/// Whether only a solution can show that a graph with these `totals` is the best by its switch cost.
+pub fn states_switch_cost(measure: &Matching, totals: &Totals) -> bool {
+    let is_told = FormatVersion::in_use() >= SOLUTIONS_STATE_THEIR_SWITCH_COST;
+    is_told && measure.switch_cost > 0 && super::job::is_small(totals)
+}
+
 /// How many of a graph's edges are gathered, beside its pairs.
 #[derive(Clone, Copy)]
 pub struct Selection {
