@@ -49,7 +49,7 @@ Every result of the matching's tests in `Lockstep` is now checked: one that may 
 
 - **The auction breaks P10 even at a switch cost of 0.** We had guessed that reporting 0 would make it true. But a result may show a chain of evictions half done, so a connected part loses weight.
   The checker found 87 such parts in 82 consecutive results of `calm --nodes 5 --seed 3 --seconds 15 --depots 0 --loads 6000 --spread-from 10000 --rides`, one of them a pair of weight 1,083 that gave way to nothing.
-  Only a negative switch cost would be true. To hold such parts back, the cells would have to follow each chain across the grid before they publish. So the contract excepts these results, and the checker counts their losses.
-- A graph that has rested since before the upgrade has no prices. The route answers 503 until its next result.
+  Only a negative switch cost would be true. To hold such parts back, the cells would have to follow each chain across the grid before they publish. [The filter](filter.md) now does that.
+- A graph that had rested since before the upgrade had no prices. The upgrade now makes a new result, and the tests of old folders read the prices of every matching.
 - On a shrunken scale the auction's prices are stretched with its bound. They prove it, but say little about costs.
 - `cost_bound` is `cost` less the gap of the bound. That is near for an exact result, whose gap is at most the switch cost for each pair. Otherwise, with a huge `unmatched_cost`, it is often 0.

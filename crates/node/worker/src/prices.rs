@@ -3,6 +3,7 @@
 //! A cell has its prices copied when it may be about to rest. In a busy stream that would be wasted, so there a reader asks
 //! first, and gets those of one of the next jobs.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::edges::Failure;
 use crate::handle::CopyHandle;
+use crate::pins::{Pins, expire_in_time};
 
 /// So many jobs after a reader's question copy their prices. Cells hear it a little apart, and need one job in common.
 const JOBS_AWAITED: u32 = 3;
@@ -116,7 +118,8 @@ struct Shelved {
     awaited_jobs: u32,
 }
 
-struct List {
+/// The prices of one result.
+pub(crate) struct List {
     batch: Batch,
     tariff: Tariff,
     unsorted: PriceList,
@@ -130,6 +133,18 @@ impl List {
 
     fn is_being_read(&self) -> bool {
         self.sorted.try_lock().is_none_or(|sorted| sorted.is_some())
+    }
+
+    /// The page that `call` asks for. It may block for long.
+    pub(crate) fn page(&self, call: &ReadPrices, disk: Arc<dyn Disk>) -> Result<PricePage, Failure> {
+        let mut place = self.sorted.try_lock().ok_or(Failure::Declined(ReadError::Unable))?;
+        let sorted = match &*place {
+            Some(sorted) => sorted.clone(),
+            None => place.insert(self.unsorted.sorted(disk).map_err(Failure::Disk)?).clone(),
+        };
+        drop(place);
+        let page = sorted.page(call.start, call.count_max.into()).map_err(Failure::Disk)?;
+        Ok(PricePage { tariff: self.tariff, page })
     }
 }
 
@@ -170,25 +185,21 @@ impl Shelf {
         held.iter().map(|(list, _)| list.batch).filter(|&batch| batch >= first).collect()
     }
 
-    /// The list that `call` asks about, as a function that reads the page and may block for long.
-    pub(crate) fn reader(
-        &self,
-        ReadPrices { view, start, count_max }: ReadPrices,
-        now: Instant,
-    ) -> Option<impl FnOnce(Arc<dyn Disk>) -> Result<PricePage, Failure> + use<>> {
+    /// The list of `batch`, if a reader has been told of it.
+    pub(crate) fn renew(&self, batch: Batch, now: Instant) -> Option<Arc<List>> {
         let mut shelved = self.0.lock();
-        let (list, used_at) = shelved.held.iter_mut().find(|(list, _)| list.batch == view.batch)?;
+        let (list, used_at) = shelved.held.iter_mut().find(|(list, _)| list.batch == batch)?;
         *used_at = now;
-        let list = list.clone();
-        Some(move |disk| {
-            let mut place = list.sorted.try_lock().ok_or(Failure::Declined(ReadError::Unable))?;
-            let sorted = match &*place {
-                Some(sorted) => sorted.clone(),
-                None => place.insert(list.unsorted.sorted(disk).map_err(Failure::Disk)?).clone(),
-            };
-            drop(place);
-            Ok(PricePage { tariff: list.tariff, page: sorted.page(start, count_max.into()).map_err(Failure::Disk)? })
-        })
+        Some(list.clone())
+    }
+
+    /// The lists that readers have used last, as pins that outlast the copy. No other copy need ever have had them.
+    pub(crate) fn pins(&self) -> Arc<Mutex<Pins<Arc<List>>>> {
+        let (mut held, pins) = (self.0.lock().held.clone(), Arc::new(Mutex::new(Pins::new())));
+        held.sort_by_key(|(list, used_at)| Reverse((*used_at, list.batch)));
+        held.iter().for_each(|(list, used_at)| pins.lock().note(list.batch, list, true, *used_at));
+        expire_in_time(&pins);
+        pins
     }
 }
 

@@ -286,25 +286,29 @@ impl Server {
     async fn find_prices(self: Arc<Self>, FindPrices(view): FindPrices) -> Result<Vec<Batch>, ReadError> {
         let (handle, _) = self.reach(view).await?;
         let own = handle.clone();
-        self.on_prices(&handle, move || prices::copy_standing(&own).map_err(Failure::Disk)).await?;
+        let copying = self.on_prices(move || prices::copy_standing(&own).map_err(Failure::Disk));
+        copying.await.map_err(|failure| self.declined(&handle, failure))?;
         Ok(handle.prices.offer(view.batch, Instant::now()))
     }
 
     async fn prices(self: Arc<Self>, call: ReadPrices) -> Result<PricePage, ReadError> {
-        let (handle, _) = self.reach(call.view).await?;
-        let read = handle.prices.reader(call, Instant::now()).ok_or(ReadError::Forgotten)?;
-        let disk = self.shared.disk();
-        self.on_prices(&handle, move || read(disk)).await
+        let (view, disk) = (call.view, self.shared.disk());
+        if let Some(list) = self.shared.left_prices.read(view, Instant::now(), |list| Some(list.clone())) {
+            return self.on_prices(move || list.page(&call, disk)).await.or(Err(ReadError::Unable));
+        }
+        let (handle, _) = self.reach(view).await?;
+        let list = handle.prices.renew(view.batch, Instant::now()).ok_or(ReadError::Forgotten)?;
+        self.on_prices(move || list.page(&call, disk)).await.map_err(|failure| self.declined(&handle, failure))
     }
 
     async fn on_prices<T: Send + 'static>(
         &self,
-        handle: &CopyHandle,
         work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T, ReadError> {
-        let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
-        let _turn = self.prices_turn.acquire().await.map_err(|_| ReadError::Unable)?;
-        self.shared.host.blocking(work).await.map_err(|failure| self.declined(handle, failure))
+    ) -> Result<T, Failure> {
+        let unable = || Failure::Declined(ReadError::Unable);
+        let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| unable())?;
+        let _turn = self.prices_turn.acquire().await.map_err(|_| unable())?;
+        self.shared.host.blocking(work).await
     }
 
     async fn texts(self: Arc<Self>, call: ReadNames) -> Result<Vec<Option<Box<str>>>, ReadError> {

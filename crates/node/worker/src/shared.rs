@@ -54,6 +54,7 @@ pub(crate) struct Shared {
     /// The cells that were stopped to make room for their graph's next layout. Their views are read until that has its own.
     pub(crate) retired: Mutex<BTreeMap<(LayoutId, Sender), Arc<CopyHandle>>>,
     pub(crate) left_pins: LeftPins<Results>,
+    pub(crate) left_prices: LeftPins<Arc<crate::prices::List>>,
     /// The placement that the supervisor last acted on.
     pub(crate) placement_version: AtomicU64,
     /// The last placement that came from no leader, and the results that came with it.
@@ -83,6 +84,7 @@ impl Shared {
             handles: Mutex::default(),
             retired: Mutex::default(),
             left_pins: LeftPins::new(),
+            left_prices: LeftPins::new(),
             stale_placement_version: AtomicU64::new(0),
             published_before_start: Mutex::default(),
             placement_version: AtomicU64::new(0),

@@ -92,6 +92,7 @@ async fn reconcile(
             && placement.measures.iter().filter(|(_, it)| !it.graph.is_dropped()).any(is_left)
         {
             shared.left_pins.keep(key, &handle.pins);
+            shared.left_prices.keep(key, &handle.prices.pins());
         }
     };
     let ended = Vec::from_iter(shared.retired.lock().extract_if(.., |&(measure, _), _| !is_retired(measure)));

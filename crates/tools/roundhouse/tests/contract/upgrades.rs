@@ -160,6 +160,7 @@ impl Graph {
             let claims = BTreeSet::from_iter(get(&format!("matching/claims?batch={batch}")).text().lines().map(claim));
             assert_eq!(claims, self.claims, "{name}");
             self.check_pairs(&summary, get(&format!("matching/pairs?batch={batch}")).text());
+            assert_eq!(get("matching/prices").status, 200, "{name}");
         }
     }
 

@@ -56,6 +56,33 @@ fn a_download_goes_on_across_two_moves() {
 }
 
 #[test]
+fn a_download_of_prices_goes_on_across_a_move() {
+    let cluster = Cluster { seed: Some(1), manual_batches: true, spread_from_bytes: Some(4096), ..Cluster::of_size(3) };
+    let mut story = Story::new(&cluster, 1, "matching");
+    let rivals = Vec::from_iter((0..PAIR_COUNT / 3).map(|id| ((mix(id), mix(!(id / 2))), 1000)));
+    rivals.chunks(4000).for_each(|request| assert!(story.write(request)));
+    story.publish();
+    let download = |story: &mut Story, stall| {
+        let (routes, request) = (story.sim.machines.routes(NodeId(0)), Request::get("/v1/graphs/g/matching/prices"));
+        story.sim.machines.world.spawn(NodeId(0), move |_| async move {
+            let Ok(answer) = routes.oneshot(request.body(Body::empty()).unwrap()).await;
+            tokio::time::sleep(stall).await;
+            to_bytes(answer.into_body(), usize::MAX).await.ok()
+        })
+    };
+    let (began, from) = (story.sim.machines.world.now(), story.layout().0);
+    let downloads = [Duration::ZERO, STALL].map(|stall| download(&mut story, stall));
+    story.sim.run_for(5 * SECOND);
+    story.add_workers(3);
+    story.await_move_from(from);
+    assert!(story.sim.machines.world.now() < began + STALL);
+    let [quick, slow] =
+        downloads.map(|mut it| story.sim.machines.world.run_until(2 * STALL, |_| it.poll()).flatten().flatten());
+    assert!(quick.as_ref().is_some_and(|body| body.len() > 100_000));
+    assert!(slow == quick, "a move cuts the prices off");
+}
+
+#[test]
 fn pairs_can_be_read_all_the_way_through_a_slow_move_by_way_of_the_disks() {
     let mut story = paired(Cluster { round_delay_ms: 500, quota_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
     let path = format!("graphs/g/matching/left/{}?batch={}", mix(0), story.batch);
