@@ -50,11 +50,13 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [blocks-starve-their-carriers](blocks-starve-their-carriers.md) | Free loads took all room in the blocks, so no carrier got its price |
 | [closed-carriers-cut-a-search](closed-carriers-cut-a-search.md) | The auction's whole solve stopped when 4,096 carriers waited |
 | [shrunken-graph-rests-on-its-room](shrunken-graph-rests-on-its-room.md) | The job that removed much could be the last one |
-| [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so. **Fixed in part** |
+| [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so |
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
 | [auction-undoes-pairs-at-a-loss](auction-undoes-pairs-at-a-loss.md) | The auction publishes chains of evictions half done, unless its graph has a `switch_cost`. **Open** |
+| [idle-capacities-slow-every-job](idle-capacities-slow-every-job.md) | Millions of capacities made every job of a small graph take seconds |
+| [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
 
 | connectors and the chart | |
 |---|---|

@@ -1,6 +1,6 @@
 # A small graph on the auction reported a switch cost of 0, and was never `exact`
 
-> Area: the matching. Status: fixed in part. Summary: The auction kept to the switch cost of a graph that it solved whole, and did not say so
+> Area: the matching. Status: fixed. Summary: The auction kept to the switch cost of a graph that it solved whole, and did not say so
 
 **Who found it.** Two outside tests of release 0.4.0.
 
@@ -10,6 +10,6 @@
 
 **Fix.** From format 18, a whole solve that has kept to the switch cost and cut no search short says so, as do later jobs that change nothing. The checkers then judge those results by P10. It costs a few bytes.
 
-**What is left.** After a move, the graph reports 0 until its next update.
+A move forgot that, so the graph reported 0 again until its next update. Its first job on the new grid now solves it once more.
 
 **Test.** `a_small_graph_says_that_it_is_exact_by_its_switch_cost_also_at_rest`.

@@ -1,9 +1,10 @@
 //! Every result of a small graph is the best one.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use roundhouse_matching::Exactness;
-use roundhouse_model::{CellId, Coin, Op, Update};
+use roundhouse_model::{Batch, CellId, Coin, Op, Update};
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Graph;
 
@@ -124,4 +125,19 @@ fn a_small_graph_says_that_it_is_exact_by_its_switch_cost_also_at_rest() {
         assert_eq!(exactness, Some(Exactness { switch_cost_hundredths: 5000, is_exact: true }), "after a move");
         assert_eq!(grid.pairs, BTreeSet::from([(1, 1)]));
     }
+}
+
+/// A busy machine can only lengthen the load, or some of the jobs.
+#[test]
+fn a_small_graph_is_solved_far_faster_than_its_idle_capacities_are_set() {
+    let mut grid = Checked::with_weights(setup(1, (1, 1), 2 << 30), true).grid;
+    let mut time = |batch, updates: Vec<Update>| {
+        let began = Instant::now();
+        grid.run(Batch(batch), &updates);
+        began.elapsed()
+    };
+    let load = time(1, (0..1_000_000).map(|id| Update::capacity(id, 2)).collect());
+    let job = (2..12).map(|id| time(id, vec![Update::weighted(id, id / 3, 5)])).min().unwrap();
+    println!("{job:?} against {load:?}");
+    assert!(job < load / 25, "a job takes {job:?}, and the load {load:?}");
 }

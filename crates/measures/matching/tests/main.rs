@@ -34,6 +34,7 @@ suite! { manual_auction, Manual, Auction:
     mod quality;
     mod room;
     mod rounds;
+    mod slow_shapes;
     mod solver;
     mod ticks;
     mod weight_limit;
@@ -52,6 +53,7 @@ suite! { auction, Stream, Auction:
     mod quality;
     mod room;
     mod rounds;
+    mod slow_shapes;
     mod solver;
     mod ticks;
     mod weight_limit;
@@ -73,6 +75,7 @@ suite! { manual_filtered, Manual, Filter:
 
 suite! { filtered, Stream, Filter:
     mod expiry;
+    mod slow_shapes;
     mod ticks;
     mod weight_limit;
 }

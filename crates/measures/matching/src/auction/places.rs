@@ -189,6 +189,14 @@ impl<W: Weight> Market<W> {
                 self.give_up(load);
             }
         }
+        // There may be millions of idle fleets, and finding one by its slot misses the cache.
+        let carriers = &mut self.sides[Side::Right];
+        for place in 0..carriers.fleets().count() {
+            let (slot, usage) = carriers.fleets().at(place);
+            if usage.pairs != usage.claims || usage.more_vacated > 0 {
+                carriers.set_usage(slot, Usage { pairs: usage.claims, ..usage.with_more_vacated(0) });
+            }
+        }
         for side in Side::BOTH {
             let queues = &mut self.sides[side].queues;
             for queue in [
@@ -201,6 +209,10 @@ impl<W: Weight> Market<W> {
                 queue.clear_all();
             }
             for slot in 0..self.sides[side].ids.slots() {
+                let record = self.sides[side].record(slot);
+                if record.is(Flag::Fleet) && record.ask() + record.raise() == 0 {
+                    continue;
+                }
                 let usage = self.sides[side].usage(slot);
                 if side == Side::Right {
                     self.sides[side].set_usage(slot, Usage { pairs: usage.claims, ..usage.with_more_vacated(0) });
