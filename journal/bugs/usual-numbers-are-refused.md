@@ -16,7 +16,8 @@ A graph stores no weight below 1, so a 0 had to become something else:
 | `decline` with an owner that nobody is | It spares claims, but replaces a block that the pair may have |
 | **`withdraw` the edge, unless the graph has claims** | The cell decides. A claim that comes in between stays, and its edge goes when it ends |
 
-**What is left.** A load whose every score is 0 gets no pair.
-OR-Library's files, which wrap a matrix's rows, are told to be given a line for each row.
+A load whose every score is 0 thus gets no pair, which is what the manual says of a 0. With costs it would get one.
+
+**What is left.** OR-Library's files, which wrap a matrix's rows, are told to be given a line for each row.
 
 **Tests.** `test_readings.py`, `a_matrix_is_read_by_its_ids_or_by_its_places`, and the cases in `readings.txt`.

@@ -65,6 +65,34 @@ fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
     }
 }
 
+/// Whether the pairs can be read without a leader, if all power goes so long after a checkpoint has become stable.
+fn outlasts_a_cut(sync_ms: u64, after: Duration, seed: u64) -> bool {
+    let cluster = Cluster { checkpoint_every_bytes: Some(1), log_standbys: Some(false), ..Cluster::of_size(6) };
+    let mut sim = Simulation::start(&cluster, seed);
+    let batch = publish(&mut sim, 0);
+    sim.run_for(5 * SECOND);
+    sim.machines.log_nodes().into_iter().for_each(|node| sim.machines.world.set_slowness(node, sync_ms));
+    let stable = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&roundhouse_plan::MATCHING].stable.batch;
+    let (old, deadline) = (stable(&sim), sim.machines.world.now() + 60 * SECOND);
+    sim.save(vec![Update::insert(1, 1)]);
+    while stable(&sim) == old {
+        assert!(sim.machines.world.now() < deadline, "no checkpoint becomes stable");
+        sim.step();
+    }
+    sim.run_for(after);
+    stop_all(&mut sim);
+    start_all_but(&mut sim, DEAD);
+    sim.run_for(30 * SECOND);
+    matches!(sim.ask(NodeId(1), Ask::Read(What::Pairs, When::AtLeast(batch))), Answer::Result(..))
+}
+
+#[test]
+fn stale_reads_go_on_when_all_power_is_cut_just_after_a_checkpoint() {
+    for (sync_ms, at) in [1, 300].into_iter().flat_map(|sync_ms| (0..12).map(move |at| (sync_ms, at))) {
+        assert!(outlasts_a_cut(sync_ms, Duration::from_millis(at * 40), at), "syncs of {sync_ms} ms, cut {at}");
+    }
+}
+
 #[test]
 fn stale_reads_go_on_when_the_workers_start_after_the_log_has_long_waited() {
     let cluster = Cluster { twins: Some(false), log_standbys: Some(false), ..Cluster::of_size(6) };
