@@ -54,6 +54,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
+| [filter-never-ends-a-manual-job](filter-never-ends-a-manual-job.md) | Three faults of the unreleased filter, which the auction's own tests found |
 | [auction-undoes-pairs-at-a-loss](auction-undoes-pairs-at-a-loss.md) | The auction publishes chains of evictions half done, unless its graph has a `switch_cost`. **Open** |
 | [idle-capacities-slow-every-job](idle-capacities-slow-every-job.md) | Millions of capacities made every job of a small graph take seconds |
 | [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
@@ -307,7 +308,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [two-backups-in-one-folder](two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 | [two-columns-of-one-name](two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
-| [undrop-refuses-a-former-id](undrop-refuses-a-former-id.md) | `roundhouse undrop --id` refused an id that HTTP takes. **The fix was undone** |
+| [undrop-refuses-a-former-id](undrop-refuses-a-former-id.md) | `roundhouse undrop --id` refused an id that HTTP takes |
 | [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |
 | [usual-numbers-are-refused](usual-numbers-are-refused.md) | Matrices and scores of 0 were refused, and other refusals named the wrong cause |
 | [views-of-edges-are-misread](views-of-edges-are-misread.md) | Python misread NetworkX's views of edges |

@@ -69,12 +69,18 @@ suite! { auction, Stream, Auction:
 }
 
 suite! { manual_filtered, Manual, Filter:
+    mod promises;
     mod expiry;
+    mod room;
+    mod slow_shapes;
     mod ticks;
+    mod weight_limit;
 }
 
 suite! { filtered, Stream, Filter:
+    mod promises;
     mod expiry;
+    mod room;
     mod slow_shapes;
     mod ticks;
     mod weight_limit;
