@@ -309,3 +309,17 @@ fn a_graph_that_has_shrunk_gives_its_room_back_before_it_rests() {
         assert!(grown > 2 * before && after <= before + before / 8, "{batch_len}: {before}, {grown}, {after}");
     });
 }
+
+/// Other loads trade meanwhile, so that the surplus is not alone in the messages.
+#[test]
+fn fleets_that_lose_most_of_their_places_in_a_busy_batch_stay_within_their_room() {
+    side_by_side([(1, 1, 1), (1, 3, 1), (1, 3, 7), (2, 2, 1), (3, 3, 7)], |(rows, columns, fleets)| {
+        let mut grid = Weighed::with_weights(rows, columns, 3 << 20, true);
+        let capacities = |places| (0..fleets).map(move |fleet| Update::capacity(fleet, places));
+        let bid = |load: u64, carrier| Update::weighted(load, carrier, 1 + (mix(load ^ carrier) % 1000) as u32);
+        grid.run(&Vec::from_iter((0..30_000).map(|load| bid(load, load % fleets)).chain(capacities(30_000))));
+        (0..10).for_each(|_| _ = grid.run(&[]));
+        let rivals = (0..10_000).map(|load| bid(load * 3, 10 + load / 2));
+        grid.run(&Vec::from_iter(rivals.chain(capacities(100))));
+    });
+}

@@ -2,7 +2,7 @@
 
 use super::common::{Checked, ROOMY, inserts, setup};
 use crate::cases::side_by_side;
-use roundhouse_model::{Op, Update, mix};
+use roundhouse_model::{Batch, Op, Update, mix};
 use roundhouse_workload::{Edge, adversarial};
 
 #[test]
@@ -194,4 +194,30 @@ fn deleting_the_pairs_of_a_block_whose_loads_all_like_the_same_carriers_takes_ni
         let exchanges = grid.run(&deletes).exchanges;
         assert!(exchanges <= 9, "it takes over nine exchanges: {exchanges}");
     }
+}
+
+/// The exchanges of the job in which a fleet that fills its cell loses half of its places, and then all.
+fn exchanges_of_a_shrinking_fleet() -> [u32; 2] {
+    [30_000, 0].map(|places| {
+        let (mut grid, mut batches) = (Checked::with_weights(setup(1, (1, 3), 6 << 20), true).grid, (1..).map(Batch));
+        let mut run = |updates: &[Update]| grid.run(batches.next().unwrap(), updates);
+        let bids = (0..60_000).map(|load| Update::weighted(load, 0, 1 + (load * 7919 % 1000) as u32));
+        run(&Vec::from_iter(bids.chain([Update::capacity(0, 60_000)])));
+        while run(&[]).outcome.unfinished {}
+        run(&[Update::capacity(0, places)]).exchanges
+    })
+}
+
+#[test]
+fn a_great_fleet_loses_half_of_its_places_in_under_thirty_exchanges() {
+    let [half, all] = exchanges_of_a_shrinking_fleet();
+    assert!(half < 30 && all < 45, "{half} and {all}");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "thirty or more"]
+fn a_great_fleet_loses_all_its_places_in_under_thirty_exchanges() {
+    let [_, all] = exchanges_of_a_shrinking_fleet();
+    assert!(all < 30, "it takes thirty or more: {all}");
 }

@@ -72,7 +72,8 @@ fn outlasts_a_cut(sync_ms: u64, after: Duration, seed: u64) -> bool {
     let batch = publish(&mut sim, 0);
     sim.run_for(5 * SECOND);
     sim.machines.log_nodes().into_iter().for_each(|node| sim.machines.world.set_slowness(node, sync_ms));
-    let stable = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&roundhouse_plan::MATCHING].stable.batch;
+    let stable =
+        |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&roundhouse_plan::MATCHING].stable.batch;
     let (old, deadline) = (stable(&sim), sim.machines.world.now() + 60 * SECOND);
     sim.save(vec![Update::insert(1, 1)]);
     while stable(&sim) == old {

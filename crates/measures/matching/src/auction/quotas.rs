@@ -80,7 +80,13 @@ impl Quotas {
         }
     }
 
-    /// What is left of it.
+    /// The bytes of the pairs that overfull fleets name. No job can end before those have gone, so they may take more than their share.
+    pub fn surplus(&self, outbox: &Outbox) -> usize {
+        let most = self.share(Side::Right, if keeps_jobs_short() { 60 } else { 20 });
+        self.rest(Side::Right, outbox).clamp(self.share(Side::Right, 20), most)
+    }
+
+    /// What is left of the allowance.
     pub fn rest(&self, side: Side, outbox: &Outbox) -> usize {
         self.allowance[side].saturating_sub(outbox.fullest(side))
     }

@@ -451,7 +451,7 @@ impl<W: Weight> Turn<'_, W> {
         let rest = if is_hurried { quotas.rest(Side::Left, outbox).min(quotas.rest(Side::Right, outbox)) } else { 0 };
         market.announce(bytes.max(rest), applied.imported > 0, is_hurried, outbox);
         self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
-        market.list_surplus(quotas.share(Side::Right, 20) / Surplus::<W>::BYTES, &self.naming, &rules, outbox);
+        market.list_surplus(quotas.surplus(outbox) / Surplus::<W>::BYTES, &self.naming, &rules, outbox);
         growth
     }
 

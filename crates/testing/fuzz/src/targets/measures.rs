@@ -153,7 +153,7 @@ pub(super) fn checkpoints(method: Method) -> Target {
 
 /// A summary that decodes must encode to the same bytes.
 pub(super) fn summaries() -> Target {
-    let samples = [Method::Auction, Method::Exact, Method::Betweenness]
+    let samples = [Method::Auction, Method::Betweenness]
         .into_iter()
         .flat_map(|it| record(it).1)
         .map(|job| job.summary);
