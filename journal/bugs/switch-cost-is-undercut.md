@@ -14,5 +14,7 @@ So a graph of 0.4.0 gets it with its first job after the upgrade, without a move
 
 The simulation's sweeps behind the filter had hardly tried it, as nearly all their graphs were small enough to be solved whole. They now begin with 8,300 light edges.
 
-**Tests.** `a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes`, `a_large_graph_keeps_to_its_switch_cost_from_its_first_job_after_the_upgrade`, and on real nodes
+On five real nodes of 64 MiB and on three of 2 GiB, all six `market-` families kept P10 in every result, with 600,000 edges and as many updates. Each had 4,600 to 25,000 parts that undid a pair, and S never fell.
+
+**Tests.** `p10_holds_in_lively_markets_…`, `a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes`, `a_large_graph_keeps_to_its_switch_cost_from_its_first_job_after_the_upgrade`, and on real nodes
 `graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost`. Neither checker exempts a result of such a graph, and `a_filter_that_ignores_the_switch_cost_is_caught` plants a bug.

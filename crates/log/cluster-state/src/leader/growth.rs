@@ -242,7 +242,7 @@ impl<'a> Layouts<'a> {
         }
     }
 
-    /// The layouts that the exact graph `id` would go to if all workers were up, as its manual batch has outgrown that method.
+    /// The layouts that the matching `id` would go to if all workers were up, as its manual batch has taken it past its mark.
     ///
     /// No fault decides which those are, so the batch's close need not wait for nodes that come and go.
     pub fn before_close(mut self, id: LayoutId) -> Option<Prospect> {
@@ -549,6 +549,12 @@ impl<'a> Layouts<'a> {
             let has_grown = layout_state.needs.settled_bytes() >= full_bytes + full_bytes / HEADROOM_PARTS;
             let is_large = match graph.is_exact() {
                 true => self.has_outgrown_solver(graph),
+                false
+                    if self.survey.cluster_state.spreads_at_mark(graph.id)
+                        && self.plan.cluster().spread_from_bytes.is_none() =>
+                {
+                    self.survey.cluster_state.is_past_mark(graph.id, Depth::Settled)
+                }
                 false => (has_grown && self.stored_bytes(graph) >= self.large_bytes(graph)) || self.is_strained(graph),
             };
             (is_large && !self.stays_put(graph) && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
