@@ -53,7 +53,7 @@ impl Bids {
     /// None if the graph has skipped that batch.
     fn pairs(&mut self, batch: u64) -> Option<BTreeSet<Edge>> {
         let path = format!("/v1/graphs/bids/matching/pairs?batch={batch}");
-        let mut task = self.sim.machines.send_plain(NodeId(0), Method::GET, &path, String::new().into()).unwrap();
+        let mut task = self.sim.machines.send_plain(NodeId(0), Method::GET, &path, String::new()).unwrap();
         let (status, _, body) = loop {
             self.sim.step();
             if let Some(reply) = task.poll() {

@@ -1,6 +1,6 @@
 //! P10 for every result of the `market-` families, on the auction. `MARKET_EDGES` asks for larger graphs.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fs;
 
 use roundhouse_model::{Op, Update};
@@ -24,7 +24,7 @@ struct Market<'a> {
     switch_cost: u32,
     seq: u64,
     /// The requests that `graph` lacks, with their batches.
-    saved: VecDeque<(u64, Vec<Update>)>,
+    saved: Vec<(u64, Vec<Update>)>,
     /// These three are of the last result that was judged.
     batch: u64,
     graph: Graph,
@@ -50,7 +50,7 @@ impl Market<'_> {
             self.seq += 1;
             let path = format!("/v1/graphs/{0}/updates?producer={0}&seq={1}", self.name, self.seq);
             let body = String::from_iter(part.iter().map(line));
-            self.saved.push_back((insist(|| self.gateway.post(&path, "text/csv", &body)).receipt().0, part.to_vec()));
+            self.saved.push((insist(|| self.gateway.post(&path, "text/csv", &body)).receipt().0, part.to_vec()));
         }
     }
 
@@ -66,7 +66,7 @@ impl Market<'_> {
 
     fn judge(&mut self, batch: u64, summary: &Value) {
         let (mut lowered, mut standing) = (BTreeSet::new(), self.pairs.clone());
-        while let Some((_, request)) = self.saved.pop_front_if(|it| it.0 <= batch) {
+        for (_, request) in self.saved.extract_if(.., |it| it.0 <= batch) {
             let mut removed = Vec::new();
             for update in request {
                 if update.op == Op::Capacity && update.weight < self.graph.capacity(update.src) {
@@ -117,7 +117,7 @@ fn trade(gateway: &Gateway, name: &str, mut workload: Workload, edges: usize) {
     for _ in 0..WRITES {
         let updates = market.workload.stream(edges / WRITES);
         market.write(&updates);
-        market.follow(market.saved.back().map_or(0, |it| it.0));
+        market.follow(market.saved.last().map_or(0, |it| it.0));
     }
     println!("{name}: {} switches, up to {}", market.switch_count, market.get("").text());
     assert!(market.switch_count > 0, "{name} has undone no pair");
