@@ -567,7 +567,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
-| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
+| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable. **Fixed in part** |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [status-names-no-silent-voter](status-names-no-silent-voter.md) | The status did not say why two of three log nodes elected no leader |

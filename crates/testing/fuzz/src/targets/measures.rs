@@ -153,10 +153,7 @@ pub(super) fn checkpoints(method: Method) -> Target {
 
 /// A summary that decodes must encode to the same bytes.
 pub(super) fn summaries() -> Target {
-    let samples = [Method::Auction, Method::Betweenness]
-        .into_iter()
-        .flat_map(|it| record(it).1)
-        .map(|job| job.summary);
+    let samples = [Method::Auction, Method::Betweenness].into_iter().flat_map(|it| record(it).1).map(|job| job.summary);
     Target::new(samples, |input| {
         let exactness = roundhouse_matching::Exactness::decode(input);
         let matching = roundhouse_matching::Summary::decode(input)
