@@ -47,15 +47,20 @@ fn a_fleet_with_more_spare_places_than_a_bid_can_say_holds_no_job_up() {
 
 #[test]
 fn a_job_of_hundreds_of_exchanges_that_keeps_moving_ends_with_a_valid_matching() {
-    let mut grid = Checked::with_weights(setup(1, (1, 3), TINY), true);
-    let loads = (0..39_000).map(|load| Update::weighted(load, 0, 1 + Coin::new(1).below(load, 1000) as u32));
-    let load = Vec::from_iter([Update::capacity(0, 1_000_000)].into_iter().chain(loads));
-    load.chunks(13_001).for_each(|part| _ = grid.run(part));
-    grid.rest();
-    assert_eq!(grid.pairs.len(), 39_000);
-    let exchanges = grid.run(&[Update::capacity(0, 1)]).exchanges;
-    assert!(exchanges > 512, "the job is shorter than a standstill, and so shows nothing: {exchanges}");
-    assert_eq!(grid.pairs.len(), 1);
+    let exchanges = |count: u64| {
+        let mut grid = Checked::with_weights(setup(1, (1, 3), TINY), true);
+        let loads = (0..count).map(|load| Update::weighted(load, 0, 1 + Coin::new(1).below(load, 1000) as u32));
+        let load = Vec::from_iter([Update::capacity(0, 1_000_000)].into_iter().chain(loads));
+        load.chunks(6500).for_each(|part| _ = grid.run(part));
+        grid.rest();
+        assert_eq!(grid.pairs.len() as u64, count);
+        let exchanges = grid.run(&[Update::capacity(0, 1)]).exchanges;
+        assert_eq!(grid.pairs.len(), 1);
+        exchanges
+    };
+    // A manual batch takes more exchanges for the same pairs, and `Checked` allows no more than 1,000.
+    let is_long = [16_000, 24_000, 36_000].into_iter().any(|count| exchanges(count) > 512);
+    assert!(is_long, "each job is shorter than a standstill, and so shows nothing");
 }
 
 #[test]
