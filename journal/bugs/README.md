@@ -41,7 +41,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [small-graph-not-exact](small-graph-not-exact.md) | Small graphs were not solved exactly |
 | [stale-placement-loses-fields](stale-placement-loses-fields.md) | After a restart of all nodes, workers built cells from a placement without its newer fields |
 | [storms-on-a-sparse-graph](storms-on-a-sparse-graph.md) | Storms on a sparse graph once held results up for 4.7 s. **Cause not found** |
-| [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undoes pairs for far less than its switch cost. **Open** |
+| [switch-cost-is-undercut](switch-cost-is-undercut.md) | The auction undid pairs for far less than its switch cost |
 | [tls-passes-its-share](tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
 | [whole-solves-stall-a-stream](whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
 | [a-capacity-ends-a-load](a-capacity-ends-a-load.md) | A new capacity was counted as a new weight |
@@ -50,11 +50,15 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [blocks-starve-their-carriers](blocks-starve-their-carriers.md) | Free loads took all room in the blocks, so no carrier got its price |
 | [closed-carriers-cut-a-search](closed-carriers-cut-a-search.md) | The auction's whole solve stopped when 4,096 carriers waited |
 | [shrunken-graph-rests-on-its-room](shrunken-graph-rests-on-its-room.md) | The job that removed much could be the last one |
-| [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so. **Fixed in part** |
+| [small-auction-hides-its-switch-cost](small-auction-hides-its-switch-cost.md) | The auction kept to the switch cost of a graph that it solved whole, and did not say so |
 | [switch-cost-is-lowered-without-need](switch-cost-is-lowered-without-need.md) | The exact method went by a bound that had the switch cost in it |
 | [tied-fleets-take-quadratic-time](tied-fleets-take-quadratic-time.md) | The exact solver visited every load of a fleet for each load that it moved |
 | [free-pairs-wait-at-rest](free-pairs-wait-at-rest.md) | With costs, loads stay beside free carriers for hundreds of results. **Open** |
 | [filter-never-ends-a-manual-job](filter-never-ends-a-manual-job.md) | Three faults of the unreleased filter, which the auction's own tests found |
+| [auction-undoes-pairs-at-a-loss](auction-undoes-pairs-at-a-loss.md) | The auction publishes chains of evictions half done, unless its graph has a `switch_cost`. **Open** |
+| [idle-capacities-slow-every-job](idle-capacities-slow-every-job.md) | Millions of capacities made every job of a small graph take seconds |
+| [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
+| [shrinking-fleet-takes-hundreds-of-rounds](shrinking-fleet-takes-hundreds-of-rounds.md) | Lowering a great fleet's capacity takes the auction hundreds of rounds. **Fixed in part** |
 
 | connectors and the chart | |
 |---|---|
@@ -306,7 +310,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [sums-of-rounded-weights](sums-of-rounded-weights.md) | `sum` added up rounded weights |
 | [two-backups-in-one-folder](two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 | [two-columns-of-one-name](two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
-| [undrop-refuses-a-former-id](undrop-refuses-a-former-id.md) | `roundhouse undrop --id` refused an id that HTTP takes. **The fix was undone** |
+| [undrop-refuses-a-former-id](undrop-refuses-a-former-id.md) | `roundhouse undrop --id` refused an id that HTTP takes |
 | [up-skips-a-stopping-node](up-skips-a-stopping-node.md) | `kill PID; roundhouse up` left the node down |
 | [usual-numbers-are-refused](usual-numbers-are-refused.md) | Matrices and scores of 0 were refused, and other refusals named the wrong cause |
 | [views-of-edges-are-misread](views-of-edges-are-misread.md) | Python misread NetworkX's views of edges |
@@ -568,7 +572,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
-| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
+| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable. **Fixed in part** |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [status-names-no-silent-voter](status-names-no-silent-voter.md) | The status did not say why two of three log nodes elected no leader |

@@ -34,6 +34,7 @@ suite! { manual_auction, Manual, Auction:
     mod quality;
     mod room;
     mod rounds;
+    mod slow_shapes;
     mod solver;
     mod ticks;
     mod weight_limit;
@@ -52,6 +53,7 @@ suite! { auction, Stream, Auction:
     mod quality;
     mod room;
     mod rounds;
+    mod slow_shapes;
     mod solver;
     mod ticks;
     mod weight_limit;
@@ -70,6 +72,7 @@ suite! { manual_filtered, Manual, Filter:
     mod promises;
     mod expiry;
     mod room;
+    mod slow_shapes;
     mod ticks;
     mod weight_limit;
 }
@@ -78,6 +81,7 @@ suite! { filtered, Stream, Filter:
     mod promises;
     mod expiry;
     mod room;
+    mod slow_shapes;
     mod ticks;
     mod weight_limit;
 }

@@ -90,7 +90,7 @@ fn stopped_cluster(story: &str) -> (Cluster, Record) {
     (cluster, record)
 }
 
-fn insist(ask: impl Fn() -> Answer) -> Answer {
+pub(super) fn insist(ask: impl Fn() -> Answer) -> Answer {
     eventually("an answer", || Some(ask()).filter(|answer| ![429, 503].contains(&answer.status)))
 }
 
@@ -160,6 +160,7 @@ impl Graph {
             let claims = BTreeSet::from_iter(get(&format!("matching/claims?batch={batch}")).text().lines().map(claim));
             assert_eq!(claims, self.claims, "{name}");
             self.check_pairs(&summary, get(&format!("matching/pairs?batch={batch}")).text());
+            assert_eq!(get("matching/prices").status, 200, "{name}");
         }
     }
 
@@ -331,6 +332,17 @@ fn folders_of_format_17_with_grids_replicas_and_zones_open_whole() {
 #[test]
 fn folders_of_format_17_with_blocks_open_whole() {
     opens_whole("0.4.0/blocks");
+}
+
+#[test]
+fn a_new_cluster_refuses_blocks_and_says_why() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = roundhouse("up --nodes 1 --blocks", dir.path());
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("blocks are retired"),
+        "{output:?}"
+    );
+    assert!(!dir.path().join("config.json").exists());
 }
 
 #[test]
