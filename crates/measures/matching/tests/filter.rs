@@ -273,12 +273,65 @@ fn a_ring_that_is_longer_than_a_pass_keeps_the_switch_cost() {
 
 #[test]
 fn readers_keep_up_with_an_auction_that_undoes_more_pairs_than_a_pass_can_judge() {
-    let [filtered, plain] = [true, false].map(|is_filtered| {
-        let plain = Checked::with_weights(setup(1, (6, 6), 1 << 20), true);
-        let mut grid = if is_filtered { plain.filtered(30) } else { plain }.grid;
-        let mut workload = Workload::named("weighted-dense", 1_500_000, 1).unwrap();
-        let reports = (1..=40).map(|batch| grid.run(Batch(batch), &workload.load(50_000)));
-        Summary::decode(&reports.last().unwrap().outcome.summary).unwrap().weight
+    let share = share_of_the_auction("weighted-dense", 1_500_000, setup(1, (6, 6), 1 << 20), 30, 10);
+    assert!(share >= 0.98, "readers have fallen behind: {share}");
+}
+
+#[test]
+fn readers_keep_up_when_more_differences_stand_than_a_wide_pass_can_judge() {
+    let share = share_of_the_auction("wide", 600_000, setup(1, (6, 6), 1 << 20), 0, 70);
+    eprintln!("SHARE {share}");
+    assert!(share > 0.96, "{share}");
+}
+
+/// Heavier edges keep coming to fleets and lone carriers, of which some are claimed, so that long jobs judge all of that.
+#[test]
+fn wide_passes_and_the_retreats_after_them_keep_every_promise() {
+    side_by_side([((1, 2), 5), ((3, 3), 5), ((2, 5), 40), ((6, 4), 0)], |(shape, cost)| {
+        let (mut grid, mut long_count) = (filtered(setup(1, shape, TINY), true, cost), 0);
+        grid.run(&Vec::from_iter((0..300).map(|right| Update::capacity(right, 2 + right as u32 % 9))));
+        for batch in 0..40 {
+            let edge = |i: u64| Update::weighted(mix(i) % 4000, mix(!i) % 2500, (100 + i / 100 + mix(i << 20) % 99) as u32);
+            let mut updates = Vec::from_iter((1500 * batch..1500 * batch + 1500).map(edge));
+            updates.extend(grid.chaos(Coin::new(batch), 300, 30, true).into_iter().filter(|it| it.weight < 1000));
+            long_count += u32::from(grid.run(&updates).exchanges >= 16 && batch > 16);
+        }
+        grid.rest();
+        eprintln!("LONG {shape:?} {long_count} {}", grid.quality());
+        assert!(long_count > 0 && grid.quality() > 0.95, "{shape:?}: {long_count}, {}", grid.quality());
     });
-    assert!(filtered >= plain - plain / 50, "readers have fallen behind: {filtered} against {plain}");
+}
+
+/// Expected to fail, as the auction changes more pairs than the passes of two rounds can judge: see docs/known-issues.md.
+#[test]
+#[should_panic = "a job takes over nine exchanges"]
+fn a_busy_market_on_a_large_grid_keeps_its_jobs_short() {
+    let mut grid = filtered(setup(1, (6, 6), 1 << 20), true, 40).grid;
+    let mut workload = Workload::named("tenders", 300_000, 1).unwrap();
+    (1..=30).for_each(|batch| drop(grid.run(Batch(batch), &workload.load(10_000))));
+    for batch in 31..=100 {
+        let exchanges = grid.run(Batch(batch), &workload.stream(1000)).exchanges;
+        assert!(batch < 60 || exchanges <= 9, "a job takes over nine exchanges: {exchanges}");
+    }
+}
+
+/// Expected to fail, for the same reason. The auction alone takes 28 at most.
+#[test]
+#[should_panic = "thirty rounds or more"]
+fn twelve_thousand_bids_that_outbid_every_pair_take_under_thirty_rounds_in_small_cells() {
+    let mut grid = filtered(setup(1, (1, 3), 2 << 20), true, 1);
+    let [_, exchanges] = lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
+/// A graph's last result after a load in thirty batches and so many jobs without updates, as a share of the auction's own.
+fn share_of_the_auction(family: &str, edge_count: usize, setup: Setup, switch_cost: u32, quiet_count: u64) -> f64 {
+    let weights = side_by_side([true, false], |is_filtered| {
+        let mut workload = Workload::named(family, edge_count, 1).unwrap();
+        let plain = Checked::with_weights(setup, workload.is_weighted());
+        let mut grid = if is_filtered { plain.filtered(switch_cost) } else { plain }.grid;
+        let reports = (1..=30 + quiet_count).map(|batch| grid.run(Batch(batch), &workload.load(edge_count / 30)));
+        Summary::decode(&reports.last().unwrap().outcome.summary).unwrap().weight as f64
+    });
+    weights[0] / weights[1]
 }

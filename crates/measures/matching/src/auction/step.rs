@@ -151,6 +151,7 @@ impl<W: Weight> Progress<W> {
         if step >= 2 {
             order = self.filter_order(state, step, (order, totals), &inbox, view);
         }
+        if state.market.here == [0, 0] && std::env::var("STEPS").is_ok() { eprintln!("step {step} {:?} {order:?} {} {:?}", self.job.phase, totals.sums.pairs.weight, totals.counts); } // TRACE
         state.market.method.skims_hubs = self.job.skims_hubs(&state.measure, &state.carried);
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
@@ -328,7 +329,13 @@ impl<W: Weight> Turn<'_, W> {
                 }
             }
             Order::Rescale(scale) => market.rescale(scale, carried.heat.has_glut(), agenda),
-            Order::DropUnpublished => market.drop_unpublished(),
+            Order::DropUnpublished => {
+                // After a wide pass, the auction has only paused.
+                if self.progress.course.is_some() {
+                    market.stop_bidding(agenda);
+                }
+                market.drop_unpublished();
+            }
             Order::RecallPublished => market.recall_published(),
             Order::Review => {
                 market.review_raises(usize::MAX);

@@ -23,7 +23,7 @@
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
-//! - **At rest,** and after a manual batch, the auction returns to the readers' pairs, and fills the places that those leave spare.
+//! - **At rest,** after a manual batch, and if too much stands after a wide pass, the auction returns to the readers' pairs, and fills the places that those leave spare.
 
 mod chains;
 mod index;
@@ -408,6 +408,7 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
+        if market.here == [0, 0] && std::env::var("TRACE").is_ok() { eprintln!("  pass {step} S {switch_cost} before {} after {} auction {} bound {} good {is_good} enough {is_enough} exh {is_exhausted} barren {barren} whole {is_whole} astray {is_astray} joints {} putoff {} longest {} {:?}", before.weight, after.weight, ending.pairs.weight, ending.bound, findings.chains.joint_count, growing.is_put_off, growing.longest, [sums.owed, sums.claimed, sums.backlog, sums.blind, sums.unjudged, sums.sweeping, sums.put_off, sums.overflows, sums.unready]); } // TRACE
         let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
@@ -440,6 +441,8 @@ impl<W: Weight> Course<W> {
             || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
         let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
         match is_exhausted {
+            // So many sleepers would join all new chains, and leave the next wide pass no room.
+            _ if is_enough && has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2 => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
