@@ -62,6 +62,7 @@ use survey::Survey;
 use updates::Effects;
 use wide::Wide;
 
+pub fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) } // KNOB
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
@@ -440,9 +441,12 @@ impl<W: Weight> Course<W> {
             && (is_manual || self.published_count as usize >= PASSES_PER_WIDE))
             || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
         let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
+        let v = knob("V", 0);
+        let is_clogged = has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2;
         match is_exhausted {
             // So many sleepers would join all new chains, and leave the next wide pass no room.
-            _ if is_enough && has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2 => self.retreat(market, kept),
+            false if is_enough && is_clogged && ending.is_quiet && !Lag::is_slight(lag, after.weight) && v == 2 && (self.published_count as u64) < knob("N", 1000) => Verdict::Stop,
+            _ if is_enough && is_clogged && (v == 2 || v == 1 && (!ending.is_quiet || Lag::is_slight(lag, after.weight))) => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
