@@ -151,7 +151,6 @@ impl<W: Weight> Progress<W> {
         if step >= 2 {
             order = self.filter_order(state, step, (order, totals), &inbox, view);
         }
-        if state.market.here == [0, 0] && std::env::var("STEPS").is_ok() { eprintln!("step {step} {:?} {order:?} {} {:?}", self.job.phase, totals.sums.pairs.weight, totals.counts); } // TRACE
         state.market.method.skims_hubs = self.job.skims_hubs(&state.measure, &state.carried);
         #[cfg(feature = "planted-bugs")]
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));

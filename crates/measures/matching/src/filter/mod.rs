@@ -23,7 +23,8 @@
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
-//! - **At rest,** after a manual batch, and if too much stands after a wide pass, the auction returns to the readers' pairs, and fills the places that those leave spare.
+//! - **At rest,** after a manual batch, and if too much stands after a wide pass, the auction returns to the readers' pairs,
+//!   and fills the places that those leave spare.
 
 mod chains;
 mod index;
@@ -62,7 +63,6 @@ use survey::Survey;
 use updates::Effects;
 use wide::Wide;
 
-pub fn knob(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) } // KNOB
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
@@ -71,6 +71,8 @@ const BARREN_MAX: u8 = 24;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
 const PASSES_PER_WIDE: usize = 4;
+/// An update that comes during a rest may have to wait for so many.
+const CLEARING_PASSES_MAX: u32 = 16;
 /// A bulk load, or a job with a great lag, leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
@@ -409,7 +411,6 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
-        if market.here == [0, 0] && std::env::var("TRACE").is_ok() { eprintln!("  pass {step} S {switch_cost} before {} after {} auction {} bound {} good {is_good} enough {is_enough} exh {is_exhausted} barren {barren} whole {is_whole} astray {is_astray} joints {} putoff {} longest {} {:?}", before.weight, after.weight, ending.pairs.weight, ending.bound, findings.chains.joint_count, growing.is_put_off, growing.longest, [sums.owed, sums.claimed, sums.backlog, sums.blind, sums.unjudged, sums.sweeping, sums.put_off, sums.overflows, sums.unready]); } // TRACE
         let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
@@ -441,12 +442,13 @@ impl<W: Weight> Course<W> {
             && (is_manual || self.published_count as usize >= PASSES_PER_WIDE))
             || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
         let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
-        let v = knob("V", 0);
+        // So many sleepers would join all new chains, and leave the next wide pass no room.
         let is_clogged = has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2;
+        // A retreat loses what readers lack, so they first get more of that if no update waits.
+        let may_clear = ending.is_quiet && !Lag::is_slight(lag, after.weight) && self.published_count < CLEARING_PASSES_MAX;
         match is_exhausted {
-            // So many sleepers would join all new chains, and leave the next wide pass no room.
-            false if is_enough && is_clogged && ending.is_quiet && !Lag::is_slight(lag, after.weight) && v == 2 && (self.published_count as u64) < knob("N", 1000) => Verdict::Stop,
-            _ if is_enough && is_clogged && (v == 2 || v == 1 && (!ending.is_quiet || Lag::is_slight(lag, after.weight))) => self.retreat(market, kept),
+            false if is_enough && is_clogged && may_clear => Verdict::Stop,
+            _ if is_enough && is_clogged => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
