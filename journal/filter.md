@@ -105,9 +105,51 @@ A *large* pass takes its memory from the auction's second step, whose quotas a c
 - **Twice the size for all lists** passed the cells' room by up to a third of the working memory. Much of that was a list that grew, and so was in memory twice. It is now 7/4, and the lines carry more only while the auction stands still.
 - **A wide pass as soon as the lag was a sixteenth** gave the jobs after storms 18 exchanges, although ordinary passes were catching up. It now waits for eight jobs of a lag that does not shrink, unless no update is waiting.
 - **Readers had 60% of the auction's pairs for many jobs** after storms on 3×1 cells. A job with a great lag now takes two more exchanges, in which its new pairs are rushed.
-- **Returning the auction to the readers' pairs after a wide pass** never ended, as a retreat needs an auction with no bid under way. It was not pursued: the auction would keep its prices, and so make the same chains again.
 
 Weighed and not built: compact records for the ordinary pass save a quarter at most, as every cell needs each withheld pair's digest. Walkers that follow each chain over several jobs, with a veto for those that an update breaks, would keep two rounds at any size, but are another filter.
+
+### When too much stands
+
+On `market-highways` and `tenders`, the auction's step is about the switch cost, so it undoes a thousand pairs a job for next to no gain. Soon most pairs stand, which is more than a wide pass holds. After a load, so do 40% of those of `wide`.
+So if half of a wide pass stands after one, the auction returns to the readers' pairs. That takes 7 to 17 more exchanges, and loosens the bound for some jobs, as the auction keeps its prices.
+
+Runs are `study FAMILY --edges 1000000 --rate 10000 --seconds 5 --gate=method --gate-delays-ms 150`, on 3×3 cells of 8 MiB, and for `wide` on 6×6 of 2 MiB. Each is one run, and `tenders` varies by 0.01 with its seed.
+
+| attempt | `market-highways` | `tenders` | `wide` |
+|---|--:|--:|--:|
+| the auction alone | 0.988 | 0.980 | 0.998 |
+| wide passes | 0.949 | 0.953 | |
+| and the hidden auction goes by twice the switch cost | 0.956 | 0.962 | |
+| or a wide pass comes whenever three quarters of its room have filled (half, for the markets) | 0.953 | 0.953 | 0.925 |
+| or a retreat | 0.976 | 0.971 to 0.979 | 0.978 |
+| the last two together, which retreat too often for prices to settle | 0.980 | 0.946 | 0.987 |
+| **a retreat, and in a rest up to 16 more passes before it** | 0.979 | 0.968 | 0.973 |
+
+A retreat also loses the paying chains that the wide pass had no room for. In a rest on 1×2 tiny cells it threw the same work away every third job, and the graph rested at 0.82 of its optimum.
+That was 0.68 with no retreat, 0.80 with only those that lose little, and 0.96 or 0.94 with passes until readers had caught up or for twelve at most (commit 6814186e).
+
+## Why it is not the default for every graph
+
+The gate was the auction's quality within 0.01, with no job of many more rounds. It is met only while the auction changes no more pairs than an ordinary pass can judge. Entries are the auction's and then the filter's, at 1% of the edges a second.
+
+| family | edges | grid, MiB a cell | quality | most rounds | µs an update |
+|---|--:|---|--:|--:|--:|
+| `weighted-dense` | 3M | 8×8, 3 | 0.982, 0.982 | 2, 2 | 5.8, 10.8 |
+| `market-rush` | 1M | 8×8, 2 | 0.986, 0.985 | 2, 2 | 9.5, 22.4 |
+| `market-freight` | 1M | 3×3, 8 | 0.989, 0.986 | 2, 2 | 2.5, 4.0 |
+| `market-bookings` | 1M | 3×3, 8 | 0.985, 0.986 | 2, 2 | 3.1, 4.5 |
+| `market-fleets` | 1M | 3×3, 8 | 0.978, 0.983 | 2, 2 | 11.8, 14.1 |
+| `market-shortage` | 1M | 3×3, 8 | 0.981, 0.987 | 2, 2 | 6.9, 17.3 |
+| `dense` | 3M | 8×8, 3 | 0.989, 0.983 | 2, **16** | 5.0, 7.0 |
+| `market-highways` | 1M | 3×3, 8 | 0.988, 0.979 | 2, **26** | 8.1, 16.2 |
+| `tenders` | 1M | 3×3, 8 | 0.980, **0.968** | 2, **23** | 7.8, 17.7 |
+| `wide` | 1M | 6×6, 2 | 0.998, **0.973** | 2, **18** | 13.0, 20.6 |
+| `market-highways` | 1M | 8×8, 2 | 0.986, **0.965** | 2, **27** | 26.7, 32.2 |
+| `market-fleets` | 1M | 8×8, 2 | 0.979, **0.939** | 2, **16** | 25.1, 23.3 |
+| `tenders` | 1M | 8×8, 2 | 0.955, **0.908** | 2, **32** | 36.3, 24.1 |
+
+The second to the seventh line are from before retreats were added. The machine had a load of 100 to 200, so CPU figures are rough. `a_busy_market_on_a_large_grid_keeps_its_jobs_short` is expected to fail.
+On 128 real nodes in the dev profile, also before retreats, `weighted-delay` peaked at 54 MiB and proved 0.829 at least, where it had proved 0.677. Its longest job took 17 rounds. Under that load it saved 334,000 updates a second of 500,000, so its freshness says nothing.
 
 ## What went wrong on the way
 
@@ -121,7 +163,7 @@ Figures are the exchanges of the worst storm in `deleting_pairs_again_and_again_
 - **Chains that slept at once** lost 0.002 of the weight on `weighted-dense`. They now linger, three links for each new one. Letting the auction go by less of S gained nothing that showed through the noise.
 - **The limits differed between cells** in a job's first two steps, as the working memory follows a cell's own inserts until then. They now go by the last job's.
 
-## What else keeps it from being the default
+## Other limits
 
 The files `room`, `promises` and `weight_limit` now run behind it too. They found [three bugs](bugs/filter-never-ends-a-manual-job.md).
 
@@ -131,18 +173,18 @@ With the filter under most of the auction's tests, no result was wrong. Limits o
 
 | case | the auction's limit | the filter | what it would take |
 |---|--:|--:|---|
-| 12,000 bids outbid one fleet's pairs, in cells of 2 MiB | 28 exchanges | 132 | A cell judges only its share of a pass. It should get the shares that others leave, or judge a swap within itself. |
-| the same for thousands of small fleets, or for all lone pairs | under 30 | 36 to 146 | the same |
-| a calm manual batch | 7 | 10 | The fill's pairs could be known to all, as a grant's are. The return to the readers' pairs adds six or more when a chain stands. |
+| 12,000 bids outbid every pair, on 1×3 cells of 2 MiB | 28 exchanges | 108 | Each difference crosses both lines in 21 bytes, which alone is over 30 exchanges there. On so few cells a wide pass holds no more. Its test is expected to fail. |
+| the same for thousands of small fleets, or for all lone pairs | under 30 | 30 to 85 | the same |
+| storms on 3×3 to 9×9 tiny cells | 9 | 10 to 14 | |
+| the room of 400,000 deletes comes back | 6 jobs | 9 | The auction's full quotas. |
+| a calm manual batch | 7 | 9 | The fill's pairs could be known to all, as a grant's are. The return to the readers' pairs adds six or more when a chain stands. |
 | a manual batch on `weighted-dense`, with the default S | 0.98 of the optimum | 0.978 | |
 | `tenders` under a trickle, with the default S | 0.985 | 0.954 | Nothing: the switch cost keeps pairs that the test expects to change. |
-
-Other limits:
 
 - A claim on a fleet's pair that readers lack takes at least two more rounds.
 - If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No test has been found that gets there, and that way was tested only by forcing it.
 - The marks take a quarter of a byte a load, and as much again in a long job, and a capacity's update 16 bytes until its job begins. These come out of the working memory, which stops growing at 20 MiB. A full cell of gigabytes of lone edges can thus be 1.5% over its charge.
-- All cells still judge the same chains: up to a 400th of the working memory in pairs, which is 18,000 on nodes of 64 MiB.
+- In an ordinary pass all cells judge the same chains: 18,000 pairs on nodes of 64 MiB, or 32,000 in a large one.
 
 ## The first filter
 
