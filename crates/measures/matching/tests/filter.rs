@@ -290,7 +290,8 @@ fn wide_passes_and_the_retreats_after_them_keep_every_promise() {
         let (mut grid, mut long_count) = (filtered(setup(1, shape, TINY), true, cost), 0);
         grid.run(&Vec::from_iter((0..300).map(|right| Update::capacity(right, 2 + right as u32 % 9))));
         for batch in 0..40 {
-            let edge = |i: u64| Update::weighted(mix(i) % 4000, mix(!i) % 2500, (100 + i / 100 + mix(i << 20) % 99) as u32);
+            let edge =
+                |i: u64| Update::weighted(mix(i) % 4000, mix(!i) % 2500, (100 + i / 100 + mix(i << 20) % 99) as u32);
             let mut updates = Vec::from_iter((1500 * batch..1500 * batch + 1500).map(edge));
             updates.extend(grid.chaos(Coin::new(batch), 300, 30, true).into_iter().filter(|it| it.weight < 1000));
             long_count += u32::from(grid.run(&updates).exchanges >= 16 && batch > 16);

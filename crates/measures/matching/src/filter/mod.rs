@@ -445,7 +445,8 @@ impl<W: Weight> Course<W> {
         // So many sleepers would join all new chains, and leave the next wide pass no room.
         let is_clogged = has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2;
         // A retreat loses what readers lack, so they first get more of that if no update waits.
-        let may_clear = ending.is_quiet && !Lag::is_slight(lag, after.weight) && self.published_count < CLEARING_PASSES_MAX;
+        let may_clear =
+            ending.is_quiet && !Lag::is_slight(lag, after.weight) && self.published_count < CLEARING_PASSES_MAX;
         match is_exhausted {
             false if is_enough && is_clogged && may_clear => Verdict::Stop,
             _ if is_enough && is_clogged => self.retreat(market, kept),
