@@ -27,7 +27,7 @@ On 128 real nodes, the row `weighted-delay` took 66 s of CPU a million updates w
 | Without weights the default S is 0, and ties are published. | Nearly all of such a graph's chains are ties. With weights it is the exact method's 3%, which falls to 0 in the 17th job without an update. |
 
 The auction's quotas are a sixth smaller behind the filter, and no charge has risen. So a full cluster opens, and three nodes of 64 MiB hold what they did.
-Two tests hold the cells to their room by the allocator while every pair is outbid. The tests of `room` passed behind it too, until [the one below](#what-else-keeps-it-from-being-the-default).
+Two tests hold the cells to their room by the allocator while every pair is outbid. The tests of `room` run behind it too.
 
 ### Simpler ways that were weighed and not built
 
@@ -110,7 +110,7 @@ Weighed and not built: compact records for the ordinary pass save a quarter at m
 
 ### When too much stands
 
-On `market-highways` and `tenders`, the auction's step is about the switch cost, so it undoes a thousand pairs a job for next to no gain. Soon most pairs stand, which is more than a wide pass holds. After a load, so do 40% of those of `wide`.
+On `market-highways` and `tenders`, the auction's step is about the switch cost, so it undoes a thousand pairs a job for next to no gain. Soon most pairs stand, which is more than a wide pass holds. After a load, ten times what it holds stood on `wide` with 2M edges.
 So if half of a wide pass stands after one, the auction returns to the readers' pairs. That takes 7 to 17 more exchanges, and loosens the bound for some jobs, as the auction keeps its prices.
 
 Runs are `study FAMILY --edges 1000000 --rate 10000 --seconds 5 --gate=method --gate-delays-ms 150`, on 3×3 cells of 8 MiB, and for `wide` on 6×6 of 2 MiB. Each is one run, and `tenders` varies by 0.01 with its seed.
@@ -140,6 +140,7 @@ The gate was the auction's quality within 0.01, with no job of many more rounds.
 | `market-bookings` | 1M | 3×3, 8 | 0.985, 0.986 | 2, 2 | 3.1, 4.5 |
 | `market-fleets` | 1M | 3×3, 8 | 0.978, 0.983 | 2, 2 | 11.8, 14.1 |
 | `market-shortage` | 1M | 3×3, 8 | 0.981, 0.987 | 2, 2 | 6.9, 17.3 |
+| `weighted-dense` | 3M | 16×16, 3 | 0.982, 0.985 | 2, 2 | 15.2, 41.5 |
 | `dense` | 3M | 8×8, 3 | 0.989, 0.983 | 2, **16** | 5.0, 7.0 |
 | `market-highways` | 1M | 3×3, 8 | 0.988, 0.979 | 2, **26** | 8.1, 16.2 |
 | `tenders` | 1M | 3×3, 8 | 0.980, **0.968** | 2, **23** | 7.8, 17.7 |
@@ -148,8 +149,8 @@ The gate was the auction's quality within 0.01, with no job of many more rounds.
 | `market-fleets` | 1M | 8×8, 2 | 0.979, **0.939** | 2, **16** | 25.1, 23.3 |
 | `tenders` | 1M | 8×8, 2 | 0.955, **0.908** | 2, **32** | 36.3, 24.1 |
 
-The second to the seventh line are from before retreats were added. The machine had a load of 100 to 200, so CPU figures are rough. `a_busy_market_on_a_large_grid_keeps_its_jobs_short` is expected to fail.
-On 128 real nodes in the dev profile, also before retreats, `weighted-delay` peaked at 54 MiB and proved 0.829 at least, where it had proved 0.677. Its longest job took 17 rounds. Under that load it saved 334,000 updates a second of 500,000, so its freshness says nothing.
+The second to the sixth line are from before retreats were added. The machine had a load of 100 to 200, so CPU figures are rough. `a_busy_market_on_a_large_grid_keeps_its_jobs_short` is expected to fail.
+On 128 real nodes in the dev profile, also before retreats, `weighted-delay` peaked at 54 MiB and proved 0.829 at least, where it had proved 0.677. Its longest job took 17 rounds. Under that load it saved 334,000 updates a second of 500,000, so its freshness says nothing. `quick-storm` peaked at 47 MiB, took 7 rounds at most, and proved 0.592 at least.
 
 ## What went wrong on the way
 
