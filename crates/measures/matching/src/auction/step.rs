@@ -328,7 +328,13 @@ impl<W: Weight> Turn<'_, W> {
                 }
             }
             Order::Rescale(scale) => market.rescale(scale, carried.heat.has_glut(), agenda),
-            Order::DropUnpublished => market.drop_unpublished(),
+            Order::DropUnpublished => {
+                // After a wide pass, the auction has only paused.
+                if self.progress.course.is_some() {
+                    market.stop_bidding(agenda);
+                }
+                market.drop_unpublished();
+            }
             Order::RecallPublished => market.recall_published(),
             Order::Review => {
                 market.review_raises(usize::MAX);

@@ -23,7 +23,8 @@
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
-//! - **At rest,** and after a manual batch, the auction returns to the readers' pairs, and fills the places that those leave spare.
+//! - **At rest,** after a manual batch, and if too much stands after a wide pass, the auction returns to the readers' pairs,
+//!   and fills the places that those leave spare.
 
 mod chains;
 mod index;
@@ -70,6 +71,8 @@ const BARREN_MAX: u8 = 24;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
 const PASSES_PER_WIDE: usize = 4;
+/// An update that comes during a rest may have to wait for so many.
+const CLEARING_PASSES_MAX: u32 = 16;
 /// A bulk load, or a job with a great lag, leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
@@ -439,7 +442,14 @@ impl<W: Weight> Course<W> {
             && (is_manual || self.published_count as usize >= PASSES_PER_WIDE))
             || (barren >= BARREN_TO_WIDEN && !(has_widened && is_good));
         let may_widen = sums.owed + sums.unready == 0 && self.widened_from != Some(after.digest);
+        // So many sleepers would join all new chains, and leave the next wide pass no room.
+        let is_clogged = has_widened && !self.has_retreated && sums.unjudged as usize > limits.all_widely() / 2;
+        // A retreat loses what readers lack, so they first get more of that if no update waits.
+        let may_clear =
+            ending.is_quiet && !Lag::is_slight(lag, after.weight) && self.published_count < CLEARING_PASSES_MAX;
         match is_exhausted {
+            false if is_enough && is_clogged && may_clear => Verdict::Stop,
+            _ if is_enough && is_clogged => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
