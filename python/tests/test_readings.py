@@ -317,6 +317,20 @@ def test_rows_that_go_both_ways_are_still_one_request(cluster: Cluster, kind: st
     assert len(writes) == 1 and cluster.status()["saved_updates"]["g"] == 2 * len(rows)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-way-rows-are-not-atomic.md")
+def test_long_rows_that_go_both_ways_are_one_request(cluster: Cluster) -> None:
+    writes: list[str] = []
+    cluster.client().create_graph("g", "betweenness", directed=True)
+    network = networkx.path_graph(range(10**18, 10**18 + 19_000))
+    network.add_node(1)
+    with (
+        proxied(cluster.nodes[0]["http"], lambda method, *_: writes.append(method)) as url,
+        Client([url]) as client,
+    ):
+        client.insert("g", network)
+    assert writes.count("POST") == 1
+
+
 def test_a_zero_that_a_sparse_array_stores_removes_its_pair(client: Client) -> None:
     client.insert("bids", [(0, 0, 5), (1, 1, 5)], create="matching")
     after = client.insert("bids", scipy.sparse.coo_array(([0, 7], ([0, 1], [0, 1]))))
