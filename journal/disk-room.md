@@ -24,7 +24,7 @@ The log's part is capped by the cells' memory, so a stream that only changes wei
 | the workers' files | the log's reserve, a 64th of the disk and at most 32 MiB. So a drop and a purge are always logged |
 | claims | that, and the next checkpoints |
 | deletes | those, and the temporary files once more |
-| inserts | those, and the disk's reserve |
+| inserts | those, the disk's reserve, and [the pairs that the graphs could come to have](bugs/capacities-fill-the-disks.md) |
 
 Without room, a graph may still log 64 KiB for each checkpoint, or one bulk request. One `delete_right` can remove millions of edges, which no admission sees, so the undo log forgets a job that would take a third of what is free.
 Edges of the batches before that job then cannot be read.
@@ -42,7 +42,7 @@ If the most that it can be does not fit, the old cells write their exports into 
 - **A lost node's files** vanished from the sum just when another node had to make them again. The leader remembers them until all cells have caught up.
 - **A 429 that never ended.** The leader judges a refused request again after it has let go of its records. It then seemed small enough, and was told to come back.
 - **One checkpoint frees little.** The log and the outboxes drop only files that have a successor, so it takes three, and three more once the minute of results has expired.
-- **Found later:** [a checkpoint far larger than its estimate](bugs/pending-checkpoint-holds-the-disks.md), and [a passing 507](bugs/passing-507-after-a-checkpoint.md).
+- **Found later:** [a checkpoint far larger than its estimate](bugs/pending-checkpoint-holds-the-disks.md), [a passing 507](bugs/passing-507-after-a-checkpoint.md), [another under manual batches](bugs/passing-507-in-a-manual-batch.md), and [handovers onto short disks](bugs/handover-fills-short-disks.md).
 
 ## What it holds
 

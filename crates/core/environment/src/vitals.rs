@@ -54,6 +54,8 @@ pub struct FileSizes {
     pub saved_bytes: u64,
     /// Those without a name: outboxes, views, undo logs, exports and the working data of jobs.
     pub temporary_bytes: u64,
+    /// About what the views of its running cells could gain without a further edge, as of their last checkpoints.
+    pub latent_bytes: u64,
 }
 
 impl Vitals {

@@ -172,6 +172,13 @@ pub trait Cell: Send {
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;
 
+    /// About how many bytes the views could gain from this cell's share without a further edge, as when a capacity pairs its loads.
+    ///
+    /// Inserts leave the disks that much. It is asked between two jobs, must be quick, and affects no result.
+    fn latent_view_bytes(&self) -> u64 {
+        0
+    }
+
     /// Shows a new cell the names of its vertices, if its graph has text ids. It may read them during its steps.
     fn use_names(&mut self, _names: NameTables) {}
 

@@ -316,7 +316,8 @@ fn judge(
             tenure.roll.log_holds.clear();
         }
         let remedies = cluster_state.remedies_for(request, obstacle);
-        if !remedies.is_empty() {
+        let would_fail = obstacle == Obstacle::Disks && !tenure.roll.disks.can_save();
+        if !would_fail && !remedies.is_empty() {
             log_node.remedies.send_replace(remedies);
         }
     }

@@ -63,6 +63,7 @@ mod flow;
 mod forecast;
 mod groups;
 mod homes;
+mod latent;
 mod layout;
 mod lists;
 mod mail;

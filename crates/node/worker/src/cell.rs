@@ -113,6 +113,7 @@ pub(crate) async fn run(
     state.undo = has_undo.then(|| UndoLog::new(shared.disk(), first));
     *handle.edges.names.lock() = state.cell.names().as_ref().map(NameTables::downgrade).unwrap_or_default();
     state.prover.show(loaded, handle);
+    handle.latent_bytes.store(state.cell.latent_view_bytes(), Ordering::Relaxed);
     handle.results.send_replace(Some(state.history.results()));
     let format = shared
         .with_whole_placement(|placement| Some(placement.format_at(first)))

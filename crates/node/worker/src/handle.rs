@@ -52,6 +52,8 @@ pub(crate) struct CopyHandle {
     pub(crate) saving: Arc<tokio::sync::Mutex<()>>,
     /// What the largest cell took at the last job.
     pub(crate) cell_bytes: AtomicU64,
+    /// See [`roundhouse_rounds::Cell::latent_view_bytes`]. It is as of the last checkpoint that was loaded or begun.
+    pub(crate) latent_bytes: AtomicU64,
     reached: AtomicU64,
     restart_reason: OnceLock<&'static str>,
     restart_wanted: Arc<Notify>,
@@ -95,6 +97,7 @@ impl CopyHandle {
             turn: tokio::sync::Mutex::default(),
             saving: Arc::default(),
             cell_bytes: AtomicU64::new(0),
+            latent_bytes: AtomicU64::new(0),
             reached: AtomicU64::new(start.0),
             restart_reason: OnceLock::new(),
             restart_wanted: shared.restart_wanted.clone(),

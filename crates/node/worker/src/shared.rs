@@ -175,7 +175,7 @@ impl Shared {
             Sender::Cell(cell) => Some(Holding { measure: handle.measure, cell, batch: handle.readable_through()? }),
             Sender::Relay(_) => None,
         };
-        let failures = self.failures();
+        let (failures, files) = (self.failures(), self.file_sizes());
         self.starvation.look_at_disk(&self.host);
         Heartbeat {
             node: self.host.id(),
@@ -186,7 +186,7 @@ impl Shared {
             is_degraded: self.degradation.any(),
             starvation: self.starvation.level(),
             failures,
-            vitals: Vitals { files: Some(self.file_sizes()), ..self.host.vitals() },
+            vitals: Vitals { files: Some(files), ..self.host.vitals() },
         }
     }
 
@@ -205,7 +205,7 @@ impl Shared {
 
     /// Whether the disk, of which `vitals` tell, has no space to spare beside the next checkpoints.
     pub(crate) fn is_short_of_space(&self, vitals: &Vitals) -> bool {
-        let FileSizes { saved_bytes, temporary_bytes } = self.file_sizes();
+        let FileSizes { saved_bytes, temporary_bytes, .. } = self.file_sizes();
         vitals.space.zip(vitals.disk_reserve_bytes()).is_some_and(|(space, reserve_bytes)| {
             space.free_bytes < self.sharing_count() * (2 * saved_bytes + temporary_bytes) + reserve_bytes
         })
@@ -222,6 +222,7 @@ impl Shared {
         FileSizes {
             saved_bytes: self.checkpoint_files.whole_bytes(runs),
             temporary_bytes: self.tenant.temporary_bytes(),
+            latent_bytes: self.handles.lock().values().map(|it| it.latent_bytes.load(Ordering::Relaxed)).sum(),
         }
     }
 

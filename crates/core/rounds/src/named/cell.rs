@@ -381,6 +381,10 @@ impl Cell for NamedCell {
         [bytemuck::bytes_of(&own), &self.inner.weigh()].concat().into()
     }
 
+    fn latent_view_bytes(&self) -> u64 {
+        self.inner.latent_view_bytes()
+    }
+
     /// It has its own.
     fn use_names(&mut self, _: NameTables) {}
 

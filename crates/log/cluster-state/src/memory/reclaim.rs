@@ -8,12 +8,15 @@
 //! - A *late checkpoint* is one of a job that has already run. The cells have gone on into the open batch, so they make
 //!   it by a replay, as they would if its files were lost.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{LogIndex, Positions, Request};
 
 use crate::batches::clock::ONE_TIME_PER_BATCH;
 use crate::batches::deadlines::BatchTimes;
 use crate::{ClusterState, Command, Obstacle};
+
+/// The format from which a late checkpoint is also made for the sake of the disks.
+const LATE_FOR_DISKS: FormatVersion = FormatVersion(18);
 
 impl ClusterState {
     /// What the leader should commit for a request that has met `obstacle`, if no close will clear it.
@@ -26,7 +29,9 @@ impl ClusterState {
                 let needs = &self.layout_state(measure).needs;
                 (needs.is_guess && needs.can_weigh()).then_some(Command::Weigh(measure))
             }
-            Obstacle::Past => self.late_positions(measure).map(|_| Command::Checkpoint(measure)),
+            Obstacle::Past if !self.can_free_room(measure) => None,
+            Obstacle::Disks if !self.can_free_disks(measure) => None,
+            Obstacle::Past | Obstacle::Disks => self.late_positions(measure).map(|_| Command::Checkpoint(measure)),
             _ => None,
         };
         self.graphs().filter_map(remedy).collect()
@@ -43,6 +48,22 @@ impl ClusterState {
         let layout_state = self.layout_state(measure);
         let can_weigh = self.is_manual && layout_state.needs.can_weigh() && !layout_state.batch_times.is_holding();
         Vec::from_iter(can_weigh.then_some(Command::Weigh(measure)))
+    }
+
+    /// Whether a checkpoint of some closed manual batch is under way, or can be had without a client's close.
+    pub(crate) fn can_save_closed_batches(&self) -> bool {
+        let is_running = |measure| !self.has_halted(measure) && !self.layout_state(measure).in_flight.is_empty();
+        self.is_manual
+            && self.format() >= LATE_FOR_DISKS
+            && (self.is_checkpointing() || self.graphs().any(is_running) || !self.remedies(Obstacle::Disks).is_empty())
+    }
+
+    /// Whether a checkpoint of `measure` could start now, and would take the place of published updates in the log.
+    fn can_free_disks(&self, measure: LayoutId) -> bool {
+        let graph = self.graph(measure);
+        self.format() >= LATE_FOR_DISKS
+            && self.pending(measure).is_none()
+            && graph.published.log_bytes > graph.checkpointed_log_bytes
     }
 
     /// Whether a probe of `measure` would fix the open batch's time, while one of another graph would not and may free more.
@@ -82,8 +103,9 @@ impl ClusterState {
 
     /// The positions for a late checkpoint, if one can be made. A graph with sources may have to finish its jobs first.
     fn late_positions(&self, measure: LayoutId) -> Option<Positions> {
-        let is_of_use =
-            self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure);
+        let is_of_use = self.is_graph(measure)
+            && (self.can_free_room(measure) || self.can_free_disks(measure))
+            && self.newest(measure) > self.stable(measure);
         // An older release may have left files under the name of a job that it has closed.
         let is_converted =
             self.placement().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));

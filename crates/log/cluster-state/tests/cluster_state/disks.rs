@@ -194,7 +194,7 @@ fn nodes_that_share_a_disk_share_its_room() {
         let mut crew = Crew::new(cluster, 40 * MIB);
         crew.free_bytes = (0..12).map(|node| (NodeId(node), 20 * GIB)).collect();
         (crew.files, crew.device) =
-            (Some(FileSizes { saved_bytes: 2 * GIB, temporary_bytes: 0 }), is_shared.then_some(7));
+            (Some(FileSizes { saved_bytes: 2 * GIB, temporary_bytes: 0, latent_bytes: 0 }), is_shared.then_some(7));
         crew.run_ms(1_000);
         Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).lacks_disk_space()
     };
@@ -233,6 +233,41 @@ fn a_cell_that_fails_for_space_gets_no_copy_on_another_short_disk() {
     assert_eq!(given(&crew).first(), Some(&NodeId(2)));
 }
 
+/// The nodes of each cell.
+fn runners(crew: &Crew) -> Vec<Vec<NodeId>> {
+    crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.clone()
+}
+
+#[test]
+fn a_silent_nodes_cell_goes_to_a_short_disk_only_once_that_node_is_unlikely_to_be_restarting() {
+    for (free_mib, waits) in [(100, true), (1_000, false)] {
+        let (mut crew, silent) = (small_crew(), NodeId(1));
+        crew.free_bytes.values_mut().for_each(|bytes| *bytes = free_mib * MIB);
+        crew.run_ms(1_000);
+        crew.down.insert(silent);
+        crew.run_ms(10_000);
+        assert_eq!(runners(&crew).contains(&vec![silent]), waits);
+        crew.run_ms(10_000);
+        assert!(!runners(&crew).contains(&vec![silent]));
+    }
+}
+
+#[test]
+fn a_node_whose_cells_fail_for_space_loses_a_spare_one_although_no_other_copy_catches_up() {
+    let (mut crew, away) = (small_crew(), NodeId(1));
+    crew.down.insert(away);
+    crew.run_ms(30_000);
+    let count_on = |crew: &Crew, node| runners(crew).concat().into_iter().filter(|&it| it == node).count();
+    let crowded = [0, 2].map(NodeId).into_iter().find(|&node| count_on(&crew, node) == 2).unwrap();
+    crew.behind.extend([0, 1, 2].map(NodeId));
+    crew.down.clear();
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 80 * MIB);
+    crew.run_ms(5_000);
+    crew.degraded.insert(crowded);
+    crew.run_ms(20_000);
+    assert_eq!([0, 1, 2].map(|node| count_on(&crew, NodeId(node))), [1; 3], "{:?}", runners(&crew));
+}
+
 #[test]
 fn a_pending_checkpoint_waits_for_its_third_copies_only_while_they_have_space() {
     let (mut crew, third) = (small_crew(), NodeId(1));
@@ -251,7 +286,7 @@ fn a_pending_checkpoint_waits_for_its_third_copies_only_while_they_have_space() 
 fn crew_of_one_cell(free_mib: [u64; 3]) -> Crew {
     let (memory_bytes, matching_grid) = (32 * GIB, Some(Grid::new(1, 1)));
     let mut crew = Crew::new(Cluster { memory_bytes, matching_grid, replicas: Some(1), ..Cluster::of_size(3) }, GIB);
-    crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 0 });
+    crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 0, latent_bytes: 0 });
     crew.free_bytes = (0..).map(NodeId).zip(free_mib.map(|mib| mib * MIB)).collect();
     crew.run_ms(1_000);
     assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes, [[NodeId(0)]]);
@@ -288,7 +323,7 @@ fn a_move_can_do_without_the_disk_of_a_keeper_but_not_of_the_node_that_exports()
 fn no_checkpoint_is_ordered_while_what_the_cells_remember_of_deletes_would_not_fit() {
     for (free_mib, is_put_off) in [(250, true), (500, false)] {
         let mut crew = crew_of_one_cell([free_mib; 3]);
-        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 300 * MIB });
+        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: 300 * MIB, latent_bytes: 0 });
         crew.run_ms(1_000);
         crew.bench.save(delete(MATCHING)).unwrap();
         crew.bench.run(false, [MIB, 0]);
@@ -318,7 +353,7 @@ fn temporary_files_that_grow_without_updates_bring_a_checkpoint_while_inserts_st
     crew.bench.run(false, [GIB, 0]);
     crew.run_ms(3_000);
     let is_wanted_with = |crew: &mut Crew, temporary_mib: u64| {
-        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: temporary_mib * MIB });
+        crew.files = Some(FileSizes { saved_bytes: 400 * MIB, temporary_bytes: temporary_mib * MIB, latent_bytes: 0 });
         crew.free_bytes.values_mut().for_each(|bytes| *bytes = (9_000 - temporary_mib) * MIB);
         for _ in 0..10 {
             crew.run_ms(100);
@@ -345,4 +380,17 @@ fn a_checkpoint_waits_for_the_archive_although_a_write_lacks_disk_space() {
     crew.roll.archived = None;
     crew.run_ms(1_000);
     assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].pending, None);
+}
+
+/// See journal/bugs/checkpoint-that-never-fits.md.
+#[test]
+#[should_panic = "it is still pending"]
+fn a_checkpoint_that_fits_nowhere_is_given_up() {
+    let mut crew = small_crew();
+    crew.slow_keepers.extend([0, 1, 2].map(NodeId));
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 36 * MIB);
+    crew.bench.save(delete(MATCHING)).unwrap();
+    crew.bench.run(false, [40 * MIB, 0]);
+    crew.run_ms(120_000);
+    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].pending.is_none(), "it is still pending");
 }

@@ -23,7 +23,7 @@ use crate::filter::{self, Kept};
 use crate::forecast::Census;
 use crate::mail::{Inbox, Peers};
 use crate::probe::Probe;
-use crate::store::{Slot, Stored};
+use crate::store::{Flag, Slot, Stored};
 use crate::weight::Weight;
 use crate::{Matching, Side};
 
@@ -128,6 +128,14 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn tally(&self, tally: Tally, vertex: u64) -> i64 {
         self.state.market.expiry.tally(tally, vertex, self.capacity(vertex))
+    }
+
+    fn latent_view_bytes(&self) -> u64 {
+        let [loads, carriers] = &self.state.market.sides;
+        crate::latent::view_bytes(loads.ids.slots(), |slot| {
+            let load = Some(slot).filter(|&load| !loads.is_vacant(load) && !loads.record(load).is(Flag::Full))?;
+            Some([loads.ids.id(load), carriers.ids.id(loads.adjacency.links(load).next()?.neighbour())])
+        })
     }
 
     fn weigh(&self) -> Bytes {

@@ -14,6 +14,7 @@ use super::copies::Flag;
 use super::course::Course;
 use super::homes::Homes;
 use super::job::{Basis, Job};
+use super::records::Address;
 use super::shard::Shard;
 use crate::applied::Applied;
 use crate::forecast::Census;
@@ -161,6 +162,11 @@ impl<W: Weight> Cell for BlocksCell<W> {
 
     fn tally(&self, tally: Tally, vertex: u64) -> i64 {
         self.state.shard.facts.tally(tally, vertex)
+    }
+
+    fn latent_view_bytes(&self) -> u64 {
+        let Shard { facts, copies, .. } = &self.state.shard;
+        facts.latent_view_bytes(|load| Address::HOME == { copies.sides[Side::Left][load].address })
     }
 
     fn weigh(&self) -> Bytes {

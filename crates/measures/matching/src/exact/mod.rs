@@ -278,6 +278,12 @@ impl<W: Weight> Cell for ExactCell<W> {
         self.facts.tally(tally, vertex)
     }
 
+    fn latent_view_bytes(&self) -> u64 {
+        self.facts.latent_view_bytes(|load| {
+            self.solver.pair_of(load).is_none() && self.facts.booking(load).carrier().is_none()
+        })
+    }
+
     fn weigh(&self) -> Bytes {
         let stored_bytes = self.applied.peak_stored_bytes(&self.measure.budget, self.facts.contents());
         Probe::alone(self.items, self.applied.inserted, stored_bytes).encode()

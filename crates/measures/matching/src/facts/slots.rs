@@ -38,6 +38,15 @@ impl<W: Weight> Facts<W> {
         (0..self.slot_counts()[side]).filter(move |&slot| !self.sides[side].vacant.has(slot))
     }
 
+    /// About what the views would gain if all loads were paired of which that `is_free` says that they are not.
+    pub fn latent_view_bytes(&self, is_free: impl Fn(Slot) -> bool) -> u64 {
+        crate::latent::view_bytes(self.slot_counts()[Side::Left], |slot| {
+            let load = Some(slot).filter(|&load| !self.sides[Side::Left].vacant.has(load) && is_free(load))?;
+            let carrier = self.links(Side::Left, load).next()?.neighbour();
+            Some([self.id(Side::Left, load), self.id(Side::Right, carrier)])
+        })
+    }
+
     pub(super) fn is_needed(&self, side: Side, slot: Slot) -> bool {
         !self.sides[side].adjacency.is_bare(slot) || (side == Side::Right && self.rooms[slot].capacity != 1)
     }

@@ -65,8 +65,9 @@ impl RunningCell<'_> {
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let whole_for = self.shared.sizes_to_save_whole(which.measure);
         let saving = self.handle.saving.clone().lock_owned().await;
-        let keep = self.keep().await;
+        let (keep, handle) = (self.keep().await, self.handle.clone());
         let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
+            handle.latent_bytes.store(cell.latent_view_bytes(), Ordering::Relaxed);
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let unsaved = checkpoint::unsaved(&mut **cell, history);
             let is_whole = is_lone || whole_for.contains(&unsaved.whole_bytes);

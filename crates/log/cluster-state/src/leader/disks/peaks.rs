@@ -16,13 +16,15 @@ use crate::{Assignment, MigrationPlan, Task};
 /// The most that a byte of the log is expected to add to a checkpoint, as when each edge brings two vertices and a pair.
 const SAVED_PER_LOGGED: u64 = 8;
 /// What it usually adds.
-const USUAL_SAVED_PER_LOGGED: u64 = 2;
+pub(super) const USUAL_SAVED_PER_LOGGED: u64 = 2;
 /// The most that it is expected to add to the outboxes, the undo log and the view of a cell, on its way to a result.
 const TEMPORARY_PER_LOGGED: u64 = 6;
 /// However many nodes share a disk, one update comes to about so many of them.
 const COPIES_MAX: u64 = 4;
 /// An export is taken for at most so many times its cell's memory. With text ids it has two names for each edge, in several cells.
 const EXPORT_PER_MEMORY: [u64; 2] = [2, 16];
+/// A view lies in two checkpoints on each keeper. Where its cell runs, it is also among the temporary files, and is merged beside itself.
+const COPIES_OF_VIEW: u64 = 2;
 
 /// How much of the disks something must leave. Each leaves all that those before it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +33,7 @@ pub(super) enum Tier {
     Claims,
     /// As much again as the temporary files take: a view is merged beside itself, and a lost node's work comes to the others.
     Deletes,
-    /// The disk's reserve.
+    /// The disk's reserve, and the space of the pairs that the graphs could come to have.
     Inserts,
 }
 
@@ -53,11 +55,14 @@ struct Peak {
     remembered_bytes: u64,
     /// How much the temporary files may grow, or a move may yet write.
     slack_bytes: u64,
+    /// What all that would gain if every load had a pair. A few bytes of log can bring that about, and so can a deadline.
+    latent_bytes: u64,
 }
 
 impl Peak {
     fn growth_bytes(&self, tier: Tier) -> u64 {
-        self.saved_bytes + self.backlog_bytes + if tier >= Tier::Deletes { self.slack_bytes } else { 0 }
+        let by_tier = [0, self.slack_bytes, self.slack_bytes + self.latent_bytes];
+        self.saved_bytes + self.backlog_bytes + by_tier[tier as usize]
     }
 
     /// What `tier` has left once the files have grown by so much.
@@ -130,8 +135,10 @@ impl Survey<'_> {
 
     /// The nodes whose disks would have under twice their reserves at their peaks.
     pub(super) fn nearly_full_disks(&self) -> BTreeSet<NodeId> {
-        let is_nearly_full =
-            |peak: &Peak| peak.left_bytes(Tier::Inserts, peak.reserve_bytes + peak.saved_bytes + peak.slack_bytes) < 0;
+        let is_nearly_full = |peak: &Peak| {
+            peak.left_bytes(Tier::Inserts, peak.reserve_bytes + peak.growth_bytes(Tier::Inserts) - peak.backlog_bytes)
+                < 0
+        };
         self.peaks().into_iter().filter(is_nearly_full).flat_map(|peak| peak.nodes).collect()
     }
 
@@ -157,6 +164,7 @@ impl Survey<'_> {
         let (cluster_state, mut peaks) = (self.cluster_state, BTreeMap::<_, Peak>::new());
         let live_bytes = self.live_temporary_bytes_max();
         let views_bytes = self.roll.disks.temporary_bytes_max.max(live_bytes);
+        let latent = self.latent_bytes_by_cell();
         for entry in &cluster_state.placement().nodes {
             let Some((vitals, space)) = self.live_vitals(entry.id).and_then(|it| Some((it, it.space?))) else {
                 continue;
@@ -168,8 +176,31 @@ impl Survey<'_> {
             let reserve_bytes = vitals.disk_reserve_bytes().unwrap_or(0).saturating_sub(space.log_reserve_bytes());
             peak.reserve_bytes = peak.reserve_bytes.max(reserve_bytes);
             self.add_files(peak, entry.id, views_bytes, views_bytes - live_bytes);
+            let held = cluster_state.placement_state.members.get(&entry.id).into_iter().flat_map(|it| &it.assignments);
+            let views = held.filter(|it| it.task != Task::Relay).filter_map(|it| latent.get(&it.with(Task::Run)));
+            peak.latent_bytes += COPIES_OF_VIEW * views.sum::<u64>();
         }
         peaks.into_values().collect()
+    }
+
+    /// What each cell's view could gain. A worker tells the sum, which is shared out by its cells' memory.
+    fn latent_bytes_by_cell(&self) -> BTreeMap<Assignment, u64> {
+        let mut by_cell = BTreeMap::<_, u64>::new();
+        for (&node, member) in &self.cluster_state.placement_state.members {
+            let latent_bytes = u128::from(self.file_sizes(node).latent_bytes);
+            let cells = || member.assignments.iter().filter(|it| it.task == Task::Run && latent_bytes > 0);
+            let memory = |cell: &Assignment| u128::from(self.bytes_of_memory(cell.measure));
+            let all_memory = cells().map(memory).sum::<u128>().max(1);
+            for cell in cells() {
+                let bytes = by_cell.entry(*cell).or_default();
+                *bytes = ((latent_bytes * memory(cell) / all_memory) as u64).max(*bytes);
+            }
+        }
+        by_cell
+    }
+
+    fn bytes_of_memory(&self, measure: LayoutId) -> u64 {
+        self.cluster_state.states.layouts.get(&measure).map_or(0, |it| it.needs.settled_bytes())
     }
 
     /// Adds what the files of `node` may yet take. No node's views take more than `views_bytes`, and `displaced_bytes` are
@@ -190,7 +221,7 @@ impl Survey<'_> {
             settled += needs.settled_bytes();
             past += needs.reservation_bytes(0, Depth::Past);
         }
-        let FileSizes { saved_bytes, temporary_bytes } = self.file_sizes(node);
+        let FileSizes { saved_bytes, temporary_bytes, .. } = self.file_sizes(node);
         let present_bytes = saved_bytes + temporary_bytes;
         // Updates that only change or delete what is there leave a cell no larger than its memory and its view.
         let grown_bytes = (SAVED_PER_LOGGED * unsaved).min((memory + views_bytes).saturating_sub(saved_bytes));

@@ -11,7 +11,7 @@ use roundhouse_protocol::{Durations, Request};
 
 use super::peaks::{MoveSizes, Room, Tier};
 use crate::leader::{Intake, Roll, Survey};
-use crate::limits::JOBS_SINCE_STABLE_MAX;
+use crate::limits::{JOBS_SINCE_STABLE_MAX, MANUAL_UPDATES_MIN};
 use crate::{Closing, ClusterState, MigrationPlan, Obstacle};
 
 /// It takes so many checkpoints until all files of earlier updates are gone, as each kind drops only a file that has a successor.
@@ -175,7 +175,7 @@ impl DiskWatch {
             self.refused.take_if(|it| tier == Tier::Inserts && 2 * own_bytes >= it.bytes);
             return None;
         }
-        // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
+        // Under manual batches only a client can start a checkpoint of the open batch, and it is promised a whole batch first.
         let can_wait = now_ms < self.checkpointing_until_ms || (room.can_save && !state.is_manual);
         let obstacle = match tier {
             Tier::Inserts => {
@@ -184,8 +184,16 @@ impl DiskWatch {
                 let would_fit = (room.per_logged * own_bytes) as i64 <= room.settled_bytes[tier as usize];
                 let is_tidying = now_ms < self.checkpointing_until_ms || (self.is_tidying() && !state.is_manual);
                 let may_fit = is_tidying && now_ms < since_ms + PATIENCE_MS + room.saved_bytes / SAVED_BYTES_PER_MS;
-                let is_passing = !room.is_low && (may_fit || (can_wait && would_fit) || state.is_moving());
-                if is_passing { Obstacle::Disks } else { Obstacle::DiskFull }
+                let can_wait = can_wait || (room.can_save && state.can_save_closed_batches());
+                let unclosed = || state.graphs().map(|id| state.layout_state(id).unclosed_updates(state.graph(id)));
+                match () {
+                    () if room.is_low => Obstacle::DiskFull,
+                    () if may_fit || (can_wait && would_fit) || state.is_moving() => Obstacle::Disks,
+                    () if state.is_manual && would_fit && unclosed().sum::<u64>() >= MANUAL_UPDATES_MIN => {
+                        Obstacle::OpenBatch
+                    }
+                    () => Obstacle::DiskFull,
+                }
             }
             // Something else has filled the disks, and the log's own error will say so.
             _ if room.free_bytes < FULL_BYTES => return None,
@@ -215,6 +223,11 @@ impl DiskWatch {
     /// Whether something has lately done so.
     pub fn is_pressed(&self) -> bool {
         self.pressed_ms.is_some()
+    }
+
+    /// Whether checkpoints that are ordered now will probably fit.
+    pub fn can_save(&self) -> bool {
+        self.room.is_none_or(|room| room.can_save)
     }
 
     /// Whether `measure` should have a job, for the checkpoint that it can end in.

@@ -77,6 +77,66 @@ fn a_cluster_fills_disks_of_any_size_loses_a_node_drains_itself_and_fills_them_a
     });
 }
 
+/// Four capacities are a few bytes of log, and pair every load.
+#[test]
+fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than_its_last() {
+    const CAPACITY: u64 = 1_000_000;
+    side_by_side(0..12_u64, |case| {
+        let cluster = Cluster { memory_bytes: 512 * MIB, ..Cluster::of_size([1, 3][case as usize % 2]) };
+        let mut story = story(&cluster, case, |_| (8 + 4 * (case / 2)) * MIB);
+        let offers = |start: u64| Vec::from_iter((start..start + REQUEST_EDGES).map(|it| ((mix(it), it % 4), 1)));
+        let _full = (0..).step_by(REQUEST_EDGES as usize).find(|&start| !story.write(&offers(start)));
+        story.publish();
+        story.sim.run_for(90 * SECOND);
+        let capacities = String::from_iter((0..4).map(|right| format!("capacity,{right},{CAPACITY}\n")));
+        assert_eq!(story.insist(Verb::POST, "graphs/g/updates", &capacities).0, 200, "case {case}");
+        story.capacity_digest = (0..4_u64).map(|it| mix(mix(!it).wrapping_add(CAPACITY))).fold(0, u64::wrapping_add);
+        story.sim.run_for(20 * SECOND);
+        story.delete_all();
+        story.sim.run_for(80 * SECOND);
+        assert!(story.write(&offers(0)), "case {case}");
+    });
+}
+
+impl Story {
+    fn of_manual_batches() -> Self {
+        story(&Cluster { manual_batches: true, memory_bytes: 256 * MIB, ..Cluster::of_size(3) }, 1, |_| 12 * MIB)
+    }
+
+    /// Adds up to `count` edges that take little of a disk to the open batch, and returns how many came before a 507.
+    fn add_dense_edges(&mut self, count: usize) -> usize {
+        let first = self.edges.len();
+        let edge = |it: usize| ((it as u64 / 50, it as u64 % 50 * 20 + it as u64 / 50 % 20), 1 + it as u32 % 1000);
+        while self.edges.len() < first + count && self.write(&Vec::from_iter((self.edges.len()..).take(500).map(edge)))
+        {
+        }
+        self.edges.len() - first
+    }
+}
+
+#[test]
+fn a_closed_manual_batch_is_saved_late_if_the_open_one_needs_its_room() {
+    let most = Story::of_manual_batches().add_dense_edges(200_000);
+    let mut story = Story::of_manual_batches();
+    // The first is too small to bring a checkpoint about by itself.
+    for count in [most * 45 / 100, most * 75 / 100] {
+        let taken = story.add_dense_edges(count);
+        assert!(taken >= count, "{taken} of {count}");
+        story.publish();
+    }
+}
+
+/// See journal/bugs/passing-507-in-a-manual-batch.md.
+#[test]
+#[should_panic = "the 507 has passed"]
+fn an_open_manual_batch_gets_507_only_if_its_edges_do_not_fit() {
+    let mut story = Story::of_manual_batches();
+    let is_refused = story.add_dense_edges(200_000) < 200_000;
+    story.publish();
+    story.sim.run_for(10 * SECOND);
+    assert!(!is_refused || story.add_dense_edges(2_000) == 0, "the 507 has passed");
+}
+
 /// No insert is waiting here, so only the move could ask for the space.
 #[test]
 fn a_move_to_further_nodes_waits_for_the_space_of_its_export() {
