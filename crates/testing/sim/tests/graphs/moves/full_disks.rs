@@ -44,7 +44,6 @@ impl Story {
         for request in Vec::from_iter(self.edges.keys().map(|&ends| (ends, 0))).chunks(REQUEST_EDGES as usize) {
             assert!(self.write(request), "a delete is refused");
         }
-        self.publish();
     }
 
     fn claim_an_edge(&mut self) {
@@ -71,6 +70,7 @@ fn a_cluster_fills_disks_of_any_size_loses_a_node_drains_itself_and_fills_them_a
             story.sim.machines.destroy(victim.unwrap_or(NodeId(1)));
         }
         story.delete_all();
+        story.publish();
         story.sim.run_for(80 * SECOND);
         let second_count = story.fill_disks(degree);
         assert!(second_count > first_count / 2, "seed {seed}: {first_count} edges, and then {second_count}");
@@ -90,9 +90,9 @@ fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than
         story.sim.run_for(90 * SECOND);
         let capacities = String::from_iter((0..4).map(|right| format!("capacity,{right},{CAPACITY}\n")));
         assert_eq!(story.insist(Verb::POST, "graphs/g/updates", &capacities).0, 200, "case {case}");
-        story.capacity_digest = (0..4_u64).map(|it| mix(mix(!it).wrapping_add(CAPACITY))).fold(0, u64::wrapping_add);
         story.sim.run_for(20 * SECOND);
         story.delete_all();
+        story.publish_with((0..4_u64).map(|it| mix(mix(!it).wrapping_add(CAPACITY))).fold(0, u64::wrapping_add));
         story.sim.run_for(80 * SECOND);
         assert!(story.write(&offers(0)), "case {case}");
     });

@@ -39,8 +39,6 @@ struct Story {
     sim: Simulation,
     measure: &'static str,
     edges: BTreeMap<(u64, u64), u32>,
-    /// What its capacities add to its digest.
-    capacity_digest: u64,
     producer: &'static str,
     seq: u64,
     /// The batch of the last receipt.
@@ -55,8 +53,7 @@ impl Story {
     fn within(mut sim: Simulation, measure: &'static str) -> Self {
         sim.hold_batch_open();
         sim.await_health();
-        let mut story =
-            Self { sim, measure, edges: BTreeMap::new(), capacity_digest: 0, producer: "story", seq: 1, batch: 0 };
+        let mut story = Self { sim, measure, edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
         for name in ["compat", "routes"] {
             story.insist(Method::DELETE, &format!("graphs/{name}"), "");
         }
@@ -112,6 +109,11 @@ impl Story {
 
     /// Has all that was written published, and checks that the result is of just those edges.
     fn publish(&mut self) {
+        self.publish_with(0);
+    }
+
+    /// The same if the graph has capacities, which add so much to its digest.
+    fn publish_with(&mut self, capacity_digest: u64) {
         if self.sim.machines.plan.cluster().manual_batches {
             self.batch = self.insist(Method::POST, "batches", "").1["batch"].as_u64().expect("a batch is closed");
         }
@@ -121,7 +123,7 @@ impl Story {
             let (src, dst) = if self.measure == "matching" { (src, dst) } else { (src.min(dst), src.max(dst)) };
             mix(mix(mix(src).wrapping_add(dst)).wrapping_add(weight.into()))
         };
-        let digest = format!("{:016x}", self.edges.iter().map(term).fold(self.capacity_digest, u64::wrapping_add));
+        let digest = format!("{:016x}", self.edges.iter().map(term).fold(capacity_digest, u64::wrapping_add));
         let found = json!([result["edges"], result["graph_digest"]]);
         assert_eq!(found, json!([self.edges.len(), digest]), "of {}", self.measure);
     }
