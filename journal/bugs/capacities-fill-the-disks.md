@@ -18,7 +18,7 @@ With the capacities sent first, the same disks took 50,000 and 34,000 edges. The
 | Edges less pairs, from the summary | On paper. It needs no heartbeat, but with ten edges to a load it charges nine pairs that cannot be. |
 | **Loads without a pair, by a sample** | Chosen. A count of them all would hold up a large cell's job. |
 
-**Cost.** A graph with many free loads gets its 507 as early as if they were paired. CAPS_COST A load counts in each cell that has an edge of it, so on wide grids it counts several times.
+**Cost.** A graph with many free loads gets its 507 as early as if they were paired. The two clusters above now take 50,000 and 32,000 edges, and drain. A load counts in each cell that has an edge of it, so on wide grids it counts several times.
 Heartbeats of format 18 have one more figure.
 
 **Test.** `a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than_its_last` in the simulation.

@@ -10,6 +10,6 @@
 
 **What a fix needs.** A command that gives it up, and a mark in the placement. Workers drop files only by rules that are safe on a placement of any age, and a replay would write the file again.
 Late checkpoints, moves and restores must respect that mark. So must a forced recovery, which may adopt the very files that a worker with the old placement is removing. It has not been tried.
-What was done instead keeps [cells off short disks](handover-fills-short-disks.md), and does not help where a checkpoint fits nowhere.
+A try to do without it, by [keeping cells and third copies out of its way](handover-fills-short-disks.md), failed.
 
 **Test.** `a_checkpoint_that_fits_nowhere_is_given_up` in the cluster state is expected to fail.

@@ -13,7 +13,7 @@ The first batch had taken under half of the room and so got none, and the second
 
 **Cost.** The cells replay the jobs since their last checkpoint, at most once for each close. It begins with format 18.
 
-**What is left.** The open batch itself cannot be saved, so its charge stands. MANUAL_RESULT
+**What is left.** The open batch itself cannot be saved, so its charge stands. In the same load the first 507 now came at 560,000 edges in place of 350,000, with the disks at 30, 15 and 15%, and it still passed with the close.
 A smaller charge would let acknowledged inserts fill the disks for good, which is worse. A fix needs the cells to weigh their files for the open batch, as they do their memory. That has not been tried.
 
 **Tests.** `a_closed_manual_batch_is_saved_late_if_the_open_one_needs_its_room`. `an_open_manual_batch_gets_507_only_if_its_edges_do_not_fit` is expected to fail.

@@ -20,7 +20,7 @@ const TAKEOVER_LAG_MS_MAX: u64 = 300;
 /// A checkpoint replica that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 5_000;
 /// The same for a copy whose peer replica carries on. It is costly to replace, and its node is probably restarting.
-pub(super) const PEER_REPLICA_PATIENCE_MS: u64 = 15_000;
+const PEER_REPLICA_PATIENCE_MS: u64 = 15_000;
 /// The same for the only copy of something that a job is waiting for.
 pub(super) const WAITING_PATIENCE_MS: u64 = 700;
 /// The same when only readers can be waiting.

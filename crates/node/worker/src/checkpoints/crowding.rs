@@ -1,8 +1,7 @@
 //! What goes first on a disk that cannot take all of a pending checkpoint.
 //!
-//! That can be stable once each of its cells is on two nodes, and only then is the last one dropped. So first copies come before
-//! second ones, those before third ones, and all before the temporary files of cells that stand still.
-//! See journal/bugs/pending-checkpoint-holds-the-disks.md.
+//! That can be stable once each of its cells is on two nodes, and only then is the last one dropped. So second copies come before
+//! third ones, and all before the temporary files of a job that has stopped. See journal/bugs/pending-checkpoint-holds-the-disks.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::shared::Shared;
 
-/// Cells that have kept a checkpoint off the disk for this long, and have finished no job, are taken to wait for space themselves.
+/// A job that has kept a checkpoint off the disk for this long is taken to wait for a cell that has no space either.
 const JOB_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The checkpoints that this disk has had no space for.
@@ -25,7 +24,7 @@ pub(crate) struct Crowding(Mutex<BTreeMap<Holding, Shortfall>>);
 struct Shortfall {
     /// How much was lacking at the last try, unless that has been acted on.
     bytes: Option<u64>,
-    /// How far the cells had come that are past it, and since when.
+    /// How far the cells had come that are within a later job, and since when.
     standstill: Option<(Vec<Batch>, Instant)>,
     has_restarted: bool,
 }
@@ -40,7 +39,7 @@ impl Crowding {
         self.0.lock().retain(|which, _| wanted.contains(which));
     }
 
-    /// Restarts this node's cells of `part` if their files keep the pending checkpoint `which` out, once for each.
+    /// Restarts this node's cells of `part` if their job keeps the pending checkpoint `which` out, once for each.
     ///
     /// That drops their temporary files, and the fetch is quicker than the replay that makes them again.
     pub(super) fn make_way(&self, shared: &Shared, part: &LayoutPlacement, which: Holding) {
@@ -55,44 +54,31 @@ impl Crowding {
                 || !part.has_checkpoint()
                 || shared.checkpoint_files.has(Holding { cell, batch: part.stable.batch, ..which })
         };
-        let reached = Vec::from_iter(copies.iter().map(|copy| copy.reached()).filter(|&batch| batch >= which.batch));
+        let within_jobs = copies.iter().filter(|copy| copy.reached() >= which.batch && copy.turn.try_lock().is_err());
+        let reached = Vec::from_iter(within_jobs.map(|copy| copy.reached()));
         let is_in_the_way = would_fit && !reached.is_empty() && cells().all(can_replay);
         shortfall.standstill.take_if(|it| !is_in_the_way || it.0 != reached);
         if is_in_the_way && shortfall.standstill.get_or_insert((reached, Instant::now())).1.elapsed() >= JOB_PATIENCE {
             shortfall.has_restarted = true;
-            copies.iter().for_each(|copy| copy.ask_for_restart("its files leave no space for a checkpoint"));
+            copies.iter().for_each(|copy| copy.ask_for_restart("its job leaves no space for a checkpoint"));
         }
     }
 }
 
 /// Whether the space that the pending checkpoint `which` would take here is kept for that of another cell of `part`.
 pub(super) fn must_wait(shared: &Shared, part: &LayoutPlacement, which: Holding) -> bool {
-    let turn = |cell| turn_of(part, cell, shared.host.id());
-    // A file of its own may yet run out of space, as its size is not known before its end.
-    let is_lacking = |cell| match turn(cell) {
-        Turn::First => !shared.checkpoint_files.is_held(Holding { cell, ..which }),
-        _ => !shared.checkpoint_files.has(Holding { cell, ..which }),
-    };
-    (0..part.replica_nodes.len() as u16).map(CellId).any(|cell| turn(cell) < turn(which.cell) && is_lacking(cell))
+    let is_first = |cell| comes_first(part, cell, shared.host.id());
+    let is_lacking = |cell| !shared.checkpoint_files.has(Holding { cell, ..which });
+    !is_first(which.cell)
+        && (0..part.replica_nodes.len() as u16).map(CellId).any(|cell| is_first(cell) && is_lacking(cell))
         && shared.is_short_of_space(&shared.host.vitals())
 }
 
-/// Which copy of a cell's checkpoints a node has.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Turn {
-    /// It runs the cell.
-    First,
-    /// It is the next keeper. If all fetched in one order, they would end up with three copies of the first cell and one of the last.
-    Second,
-    Later,
-}
-
-fn turn_of(part: &LayoutPlacement, cell: CellId, node: NodeId) -> Turn {
+/// Whether `node` has one of the first two copies of the checkpoints of `cell`: it runs the cell, or is the next keeper.
+///
+/// If all nodes fetched in one order, they would end up with three copies of the first cell and one of the last.
+fn comes_first(part: &LayoutPlacement, cell: CellId, node: NodeId) -> bool {
     let (runners, keepers) = (&part.replica_nodes[cell.index()], &part.checkpoint_replicas[cell.index()]);
     let next = |&first| keepers.iter().filter(|&&it| it > first).min().or(keepers.iter().min());
-    match runners.first().and_then(next) {
-        _ if runners.contains(&node) => Turn::First,
-        Some(&next) if next == node => Turn::Second,
-        _ => Turn::Later,
-    }
+    runners.contains(&node) || runners.first().and_then(next) == Some(&node)
 }

@@ -16,7 +16,7 @@ use crate::{Assignment, MigrationPlan, Task};
 /// The most that a byte of the log is expected to add to a checkpoint, as when each edge brings two vertices and a pair.
 const SAVED_PER_LOGGED: u64 = 8;
 /// What it usually adds.
-pub(super) const USUAL_SAVED_PER_LOGGED: u64 = 2;
+const USUAL_SAVED_PER_LOGGED: u64 = 2;
 /// The most that it is expected to add to the outboxes, the undo log and the view of a cell, on its way to a result.
 const TEMPORARY_PER_LOGGED: u64 = 6;
 /// However many nodes share a disk, one update comes to about so many of them.
