@@ -89,7 +89,13 @@ fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than
         story.publish();
         story.sim.run_for(90 * SECOND);
         let capacities = String::from_iter((0..4).map(|right| format!("capacity,{right},{CAPACITY}\n")));
-        assert_eq!(story.insist(Verb::POST, "graphs/g/updates", &capacities).0, 200, "case {case}");
+        // They count as inserts, so they come as soon as any could.
+        let least_count = story.edges.len() / 4 * 3;
+        while story.insist(Verb::POST, "graphs/g/updates", &capacities).0 != 200 {
+            assert!(story.edges.len() > least_count, "case {case}: the capacities are never taken");
+            assert!(story.write(&Vec::from_iter(story.edges.keys().take(500).map(|&ends| (ends, 0)))));
+            story.sim.run_for(10 * SECOND);
+        }
         story.sim.run_for(20 * SECOND);
         story.delete_all();
         story.publish_with((0..4_u64).map(|it| mix(mix(!it).wrapping_add(CAPACITY))).fold(0, u64::wrapping_add));
