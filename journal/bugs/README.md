@@ -624,6 +624,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [hung-leader-waits-for-its-proposals](hung-leader-waits-for-its-proposals.md) | A leader whose disk hung kept the lead for 15 s |
 | [export-of-another-history-is-removed](export-of-another-history-is-removed.md) | A worker removed a saved export of another history |
 | [four-voters-fear-two-disks](four-voters-fear-two-disks.md) | Four voters that had been six could not restart without one |
+| [capacities-fill-the-disks](capacities-fill-the-disks.md) | Inserts left no space for the pairs that a large capacity adds, so the cells failed amid the deletes |
+| [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues pile cells onto disks that have space for one each. **Open** |
+| [passing-507-in-a-manual-batch](passing-507-in-a-manual-batch.md) | The charge for unsaved updates gave 507 where only a close could bring a checkpoint; it still can within one batch. **Open** |
 
 | moves, growth and room | |
 |---|---|
