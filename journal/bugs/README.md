@@ -202,6 +202,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
 | [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
 | [tombstone-with-text-ids-is-lost](tombstone-with-text-ids-is-lost.md) | From-kafka lost a tombstone without a word if its key had text around the ids |
+| [attached-table-is-copied-again](attached-table-is-copied-again.md) | from-postgres copies a table with weights after it has been attached or detached. **Open** |
 
 | backups, the commands and Python | |
 |---|---|
@@ -346,7 +347,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [numbered-street-is-overlooked](numbered-street-is-overlooked.md) | Python overlooked a closed way if numbers went into a graph with text ids |
 | [equal-shipments-become-one](equal-shipments-become-one.md) | Python's set_demand dropped a second shipment of the same amount |
 | [sparse-padding-becomes-edges](sparse-padding-becomes-edges.md) | Python saved the padding of a sparse array as edges of cost 0 |
-| [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write |
+| [two-way-rows-are-not-atomic](two-way-rows-are-not-atomic.md) | In Python, 15,000 rows that go both ways were not one atomic write. **Fixed in part** |
 | [command-shuts-the-follower-out](command-shuts-the-follower-out.md) | One command in 64 shut the archive's follower out |
 | [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one |
 | [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
@@ -797,7 +798,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [skip-after-half-a-line](skip-after-half-a-line.md) | The advice to skip lost rows after a line that was partly saved |
 | [slow-clock-puts-time-ahead](slow-clock-puts-time-ahead.md) | One slow clock put batch time hours ahead |
 | [slow-release-ends-a-later-claim](slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
-| [slow-uplink-never-gets-through](slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster |
+| [slow-uplink-never-gets-through](slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster. **Fixed in part** |
 | [source-denied](source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
 | [source-fills-manual-batch](source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |

@@ -1,6 +1,6 @@
 # On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster
 
-> Area: requests and claims. Status: fixed.
+> Area: requests and claims. Status: fixed in part.
 
 **How it showed.** It gave up after a minute, where `curl` sent the same rows in four seconds. Python did so at 0.5 Mbit/s. A tester found it, on real
 processes.
@@ -24,6 +24,9 @@ That passed its test and failed on a real link, which was loopback under `tc tbf
 
 At 240 the patience is too short, as a client's first request is sent twice to get a ticket, and the kernel still sends what it has of dropped copies. Raise `--patience` there.
 Going by progress was not built: the kernel takes much of a body at once, from a paused gateway's client too.
+
+An outside test of the fix found that a patience of 200 s turned it off, as "large" went by the patience alone. That is capped now.
+It also found that three gateways fail at 400 kbit/s behind a queue of 3 s, where one gets through. By reading, the probe of a silent gateway waits behind the upload. That has no fix or test yet.
 
 **Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before. A lone copy leaves a paused gateway after 3.5 s, or behind a balancer after 12 s at first.
 

@@ -214,7 +214,7 @@ def test_on_version_18_a_later_generated_column_is_noticed(
         connector = connect(cluster, *feeding(postgres))
         await_table(client, postgres)
         connector.kill()
-    assert "USING INDEX" in connector.output
+    assert "USING INDEX" in connector.output and "as it has a generated column" in connector.output
 
 
 @pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])

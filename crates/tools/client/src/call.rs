@@ -36,6 +36,9 @@ const SLOW_UPLINK_BYTES_PER_S: f64 = 17_000.;
 /// A body that may take a quarter of the patience cannot share the link at all. After the first drop, one copy goes alone, for as
 /// long as its gateway answers probes, and for at most this many times as long as the call has taken so far.
 const ALONE_FACTOR: u32 = 4;
+
+/// A request that takes this long on a slow uplink is large, however patient its client is.
+const LARGE_UPLOAD: Duration = Duration::from_secs(15);
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
@@ -405,7 +408,7 @@ impl<I: VertexId> Client<I> {
     }
 
     fn is_large(&self, call: &Call) -> bool {
-        call.slow_upload_time() > self.options.patience / 4
+        call.slow_upload_time() > LARGE_UPLOAD.min(self.options.patience / 4)
     }
 
     fn is_hopeless_after(&self, waited: Duration) -> bool {
