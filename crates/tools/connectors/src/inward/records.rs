@@ -256,12 +256,6 @@ impl Decoder {
         }
     }
 
-    /// Whether a record is a delete whose ends are told apart only by their order in its key.
-    #[cfg(feature = "kafka")]
-    pub fn deletes_by_order(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> bool {
-        self.mapping.format != Format::Debezium && unless_null(value).is_none() && !key.is_none_or(is_json_key)
-    }
-
     /// Adds to a record's `updates` what it says of the gap in the offsets before it.
     pub fn fill_gap(&self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) {
         if unless_null(value).is_none() {

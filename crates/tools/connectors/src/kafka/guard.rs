@@ -166,17 +166,6 @@ impl Guard {
                 return Ok(Some(compacted()));
             }
         }
-        // This stays true, as what the keys have shown is saved. The operator may overrule it.
-        if self.keying.has_had_dst_first()
-            && !updates.is_empty()
-            && decoder.deletes_by_order(record.key(), record.payload())
-        {
-            fatal!(
-                "{} of {topic} has no value, and would be read as SRC,DST. But earlier keys had dst first, so the reverse edge \
-                 might be deleted. Use a new topic whose keys have src first. Only if all records without a value do, give --trust-keys",
-                key()
-            );
-        }
         // Kafka's cleaner drops all records without a key, from the oldest on. So after one that it has left, a gap of one has
         // had none. Most are markers, and not worth a fetch unless the cleaner may be at work now.
         let is_first_unkeyed = record.key().is_none() && self.unkeyed.insert(partition);

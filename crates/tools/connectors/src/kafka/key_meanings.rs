@@ -80,12 +80,15 @@ impl KeyReader {
     }
 
     /// Says why `record` is bad, if it has no value and its `updates` may be of another edge than it means.
+    ///
+    /// Keys may have `had_dst_first` although they read as no edge, or only an earlier release has seen them.
     pub fn flaw(
         &mut self,
         brokers: &BrokerFlags,
         decoder: &mut Decoder,
         record: &BorrowedMessage,
         updates: &[Routed],
+        had_dst_first: bool,
     ) -> Result<Option<String>> {
         let Some(key) = record.key().filter(|_| !updates.is_empty()) else { return Ok(None) };
         if unless_null(record.payload()).is_some() {
@@ -102,6 +105,13 @@ impl KeyReader {
             if is_open(&mut self.meanings) {
                 tracing::warn!("{} has no value, and {}. No earlier key confirms that", place_of(record), reading());
             }
+        }
+        if had_dst_first && self.meanings.is_unseen() && !is_json_key(key) {
+            return Ok(Some(format!(
+                "it has no value, and {}. But earlier keys had dst first. Use a new topic whose keys have src first. Only if \
+                 all records without a value do, give --trust-keys",
+                reading()
+            )));
         }
         Ok(self.meanings.rule_out(key).then(|| {
             format!(

@@ -568,7 +568,8 @@ impl Reader {
         let mut flaw = self.decoder.decode(record.key(), record.payload(), routed).err();
         // Debezium's keys have the names of the table's columns, and are checked by those.
         if flaw.is_none() && chunk.guard.table.is_none() {
-            flaw = chunk.keys.flaw(&self.brokers, &mut self.decoder, record, routed)?.map(Flaw::Bad);
+            let had_dst_first = !self.trusts_keys && chunk.guard.keying.has_had_dst_first();
+            flaw = chunk.keys.flaw(&self.brokers, &mut self.decoder, record, routed, had_dst_first)?.map(Flaw::Bad);
         }
         if let Some(flaw) = flaw {
             let why = match flaw {
