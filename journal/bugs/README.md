@@ -452,6 +452,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
 | [claims-wait-behind-bulk-writes](claims-wait-behind-bulk-writes.md) | Lists of claims and small writes waited behind another graph's bulk writes |
 | [slow-subscribers-stop-a-fast-one](slow-subscribers-stop-a-fast-one.md) | Slow subscribers stopped a fast one, and a short pause cut half of them off. **Fixed in part** |
+| [paused-subscribers-fill-the-disk](paused-subscribers-fill-the-disk.md) | Paused subscribers filled the disk, and the log stopped |
+| [removed-names-are-slow-to-send](removed-names-are-slow-to-send.md) | With text ids, removals cost subscribers ten times what insertions do. **Open** |
 
 | the log, disks and recovery | |
 |---|---|

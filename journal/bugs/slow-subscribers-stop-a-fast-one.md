@@ -10,7 +10,7 @@ When 500 subscribers all stopped reading for 4 s, 248 were closed without a `dro
 **Cause.** One for both: whatever waited for a client had scratch files of its own, so only a few members of [the crowd](../gateway-threads.md#subscribers) could be behind at once.
 A member kept one of 40 turns for as long as its client took for a long text. One whose socket was full took a place among the slow readers, and displaced the oldest. Followers of one vertex did the same, and so did clients of the TLS front.
 
-**Fix.** Pages and unsent bytes now share a few files, in slots of 16 KiB (`stash.rs`). So being behind takes no open file, and has no cap but that on the clients themselves.
+**Fix.** Pages and unsent bytes now share a few files, in slots of 16 KiB (`stash.rs`). So being behind takes no open file, and at first had no cap but that on the clients themselves, which [filled disks](paused-subscribers-fill-the-disk.md).
 A member holds a turn only while a piece is being made, and the graphs take turns at that. It fetches only a handful ahead. Snapshots and long changes still go a few at a time, each kind apart, but a member that is found to wait for its client goes on without its turn.
 
 | option, weighed on paper | why not |

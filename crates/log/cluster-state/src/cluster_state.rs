@@ -327,6 +327,7 @@ impl ClusterState {
                 }
             }
             Command::Weigh(measure) => self.weigh(*measure),
+            Command::WeighUndated(measure) => self.weigh_undated(*measure),
             Command::Weighed(measure, at, need) => self.layout_state_mut(*measure).needs.end_usage_probe(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => {

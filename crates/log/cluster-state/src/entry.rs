@@ -146,6 +146,8 @@ pub enum Command {
     /// program cannot run. That format has no place for all that the graphs of adopted checkpoints may have, such as their method.
     /// So these are the bytes of a [`Recovery`] in format 17.
     RecoverAndUpgrade(Vec<u8>),
+    /// As [`Command::Weigh`], unless that would fix the open batch's time. From format 18.
+    WeighUndated(LayoutId),
 }
 
 /// What goes with the end of a batch.
@@ -203,6 +205,7 @@ impl Command {
             | Self::Halt(measure)
             | Self::Strand(measure)
             | Self::Weigh(measure)
+            | Self::WeighUndated(measure)
             | Self::Weighed(measure, ..)
             | Self::SaveDropped(measure, _)
             | Self::Checkpoint(measure) => Some(measure),

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use roundhouse_cluster_state::ClusterState;
 use roundhouse_cluster_state::leader::{Candidate, Finding, Hindrance, Prospect, Question, Reason, Survey};
-use roundhouse_cluster_state::{ClusterState, Command, Obstacle};
 use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_protocol::{CountFor, FromLeader, Holding};
 use roundhouse_rounds::Forecast;
@@ -70,7 +70,10 @@ async fn count(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Can
     let counted = try_hashes(log_node, prospect).await?;
     // Finding no nodes for what has come meanwhile would be taken for a lack of room.
     log_node.lead(|cluster_state, _| {
-        counted.and_then(|it| prospect.still_fits(cluster_state, &it).then_some(it).ok_or(Miss::Outrun))
+        let is_too_early = prospect.reason == Reason::AtQuota && cluster_state.count_awaits_close(prospect.from);
+        counted
+            .and_then(|it| prospect.still_fits(cluster_state, &it).then_some(it).ok_or(Miss::Outrun))
+            .map_err(|miss| if is_too_early { Miss::Hindered(Hindrance::NotYet) } else { miss })
     })
 }
 
@@ -81,7 +84,7 @@ async fn try_hashes(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Resul
     if !has_live_cells(log_node, prospect.from) {
         return Ok(Err(Miss::Hindered(Hindrance::NoNodes)));
     }
-    if !hand_out_open_batch(log_node, prospect.from).await? {
+    if !hand_out_open_batch(log_node, prospect).await? {
         return Ok(Err(Miss::Hindered(Hindrance::NotYet)));
     }
     let (mut fitting, mut miss) = (Vec::new(), Miss::Hindered(Hindrance::TooLarge));
@@ -115,10 +118,10 @@ fn has_live_cells(log_node: &LogNode, measure: LayoutId) -> bool {
 }
 
 /// Relays keep back the end of a manual batch until a usage probe, and what is not counted is charged at its worst.
-async fn hand_out_open_batch(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
-    let remedies = log_node.lead(|cluster_state, _| cluster_state.remedies(Obstacle::Reservations))?;
-    if let Some(weigh) = remedies.into_iter().find(|it| matches!(*it, Command::Weigh(id) if id == measure)) {
-        log_node.propose(weigh).await?;
+async fn hand_out_open_batch(log_node: &LogNode, prospect: &Prospect) -> FromLeader<bool> {
+    let (measure, is_for_quota) = (prospect.from, prospect.reason == Reason::AtQuota);
+    if let Some(probe) = log_node.lead(|cluster_state, _| cluster_state.probe_for_count(measure, is_for_quota))? {
+        log_node.propose(probe).await?;
     }
     log_node
         .lead_until(Instant::now() + USAGE_PROBE_WAIT, |cluster_state, _| cluster_state.usage_probe(measure).is_none())

@@ -8,12 +8,14 @@
 //! - A *late checkpoint* is one of a job that has already run. The cells have gone on into the open batch, so they make
 //!   it by a replay, as they would if its files were lost.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{LogIndex, Positions, Request};
 
 use crate::batches::clock::ONE_TIME_PER_BATCH;
 use crate::batches::deadlines::BatchTimes;
-use crate::{ClusterState, Command, Obstacle};
+use crate::{BeforeClose, ClusterState, Command, Obstacle};
+
+const UNDATED_PROBES: FormatVersion = FormatVersion(18);
 
 impl ClusterState {
     /// What the leader should commit for a request that has met `obstacle`, if no close will clear it.
@@ -33,24 +35,49 @@ impl ClusterState {
     }
 
     /// The same for `request`, whose obstacle may be only its graph's quota.
-    ///
-    /// A few inserts can fill that, so it is no reason to fix the open batch's time for all graphs. Such a one waits for the close.
     pub fn remedies_for(&self, request: &Request, obstacle: Obstacle) -> Vec<Command> {
-        let measure = request.measure;
-        if obstacle != Obstacle::Reservations || self.quota_obstacle(request, false) != Some(obstacle) {
-            return self.remedies(obstacle);
+        match obstacle == Obstacle::Reservations && self.quota_obstacle(request, false) == Some(obstacle) {
+            true => Vec::from_iter(self.probe_for_quota(request.measure)),
+            false => self.remedies(obstacle),
         }
-        let layout_state = self.layout_state(measure);
-        let can_weigh = self.is_manual && layout_state.needs.can_weigh() && !layout_state.batch_times.is_holding();
-        Vec::from_iter(can_weigh.then_some(Command::Weigh(measure)))
+    }
+
+    /// The usage probe before the cells of `measure` count for a move, which may be only for its quota.
+    pub fn probe_for_count(&self, measure: LayoutId, is_for_quota: bool) -> Option<Command> {
+        if is_for_quota && !self.must_move_before_close(measure) {
+            return self.probe_for_quota(measure);
+        }
+        self.remedies(Obstacle::Reservations).into_iter().find(|it| it.measure() == Some(measure))
+    }
+
+    /// Whether such a count for a quota has to do without some of the open batch, until that is closed.
+    pub fn count_awaits_close(&self, measure: LayoutId) -> bool {
+        self.is_manual && self.is_graph(measure) && self.needs_time(measure) && !self.must_move_before_close(measure)
+    }
+
+    fn must_move_before_close(&self, measure: LayoutId) -> bool {
+        self.before_close().any(|step| step == BeforeClose::Move(measure))
+    }
+
+    /// A few inserts can fill a quota, so that is no reason to fix the open batch's time for all graphs.
+    ///
+    /// A duration may enter the log before the probe does, so it is [the entry](Self::weigh_undated) that decides.
+    fn probe_for_quota(&self, measure: LayoutId) -> Option<Command> {
+        let probe = if self.format() >= UNDATED_PROBES { Command::WeighUndated } else { Command::Weigh };
+        let can_weigh = self.is_manual && self.is_graph(measure) && self.layout_state(measure).needs.can_weigh();
+        (can_weigh && !self.needs_time(measure)).then(|| probe(measure))
+    }
+
+    /// Whether the cells of `measure` cannot apply the open batch without its time.
+    fn needs_time(&self, measure: LayoutId) -> bool {
+        self.layout_state(measure).batch_times.is_holding()
     }
 
     /// Whether a probe of `measure` would fix the open batch's time, while one of another graph would not and may free more.
     fn can_spare_the_time(&self, measure: LayoutId) -> bool {
-        let needs_time = |measure| self.layout_state(measure).batch_times.is_holding();
         let bytes = |measure| self.layout_state(measure).needs.unweighed_bytes();
-        let frees_more = |other| !needs_time(other) && !self.has_halted(other) && bytes(other) > bytes(measure);
-        needs_time(measure) && self.graphs().any(frees_more)
+        let frees_more = |other| !self.needs_time(other) && !self.has_halted(other) && bytes(other) > bytes(measure);
+        self.needs_time(measure) && self.graphs().any(frees_more)
     }
 
     /// The entry that asked the cells of `measure` for weights which the cluster state is still waiting for.
@@ -69,6 +96,13 @@ impl ClusterState {
             }
             layout_state.needs.begin_usage_probe(index);
             layout_state.trail.weigh(index);
+        }
+    }
+
+    /// The same, unless it would fix the open batch's time.
+    pub(crate) fn weigh_undated(&mut self, measure: LayoutId) {
+        if !self.needs_time(measure) {
+            self.weigh(measure);
         }
     }
 

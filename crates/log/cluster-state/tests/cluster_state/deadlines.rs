@@ -210,6 +210,23 @@ fn a_quota_is_no_reason_to_date_a_manual_batch() {
 }
 
 #[test]
+fn neither_the_count_for_a_quotas_move_nor_a_duration_that_overtakes_its_probe_dates_a_manual_batch() {
+    for is_overtaken in [false, true] {
+        let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+        tick(&mut bench, 10);
+        bench.save(insert(MATCHING, 100)).unwrap();
+        let early = bench.cluster_state.probe_for_count(MATCHING, true).unwrap();
+        bench.save(timed(Durations::Others, insert(MATCHING, 100))).unwrap();
+        let probe = if is_overtaken { Some(early) } else { bench.cluster_state.probe_for_count(MATCHING, true) };
+        probe.into_iter().for_each(|probe| drop(bench.commit(probe)));
+        assert!(bench.cluster_state.count_awaits_close(MATCHING));
+        tick(&mut bench, 5_000);
+        let batch = bench.try_close(false).unwrap();
+        assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 5_000));
+    }
+}
+
+#[test]
 fn a_batchs_time_is_told_once_despite_a_usage_probe() {
     let mut bench = with_open_duration();
     bench.commit(Command::Weigh(MATCHING));

@@ -135,6 +135,10 @@ impl Flow {
         self.backlog.len_bytes() < bytes_max && self.backlog.page_count() < BACKLOG_PAGES_MAX
     }
 
+    fn wants_more(&self, ahead_bytes: usize) -> bool {
+        self.has_room(self.handful_bytes) || (self.has_room(ahead_bytes) && !self.backlog.is_crowded())
+    }
+
     fn take_handful(&mut self, sink: &mut impl FnMut(Change)) -> Result<bool, Error> {
         let has_ended = self.end.clone().transpose()?.is_some();
         // The last handful is never wide, as it may wait for its client after the place has gone to another stream.
@@ -187,7 +191,7 @@ impl Fetcher {
             // A stream waits for one turn at a time, so that streams take turns with each other.
             let turn = async {
                 let scan = next?;
-                let _ = self.flow.subscribe().wait_for(|flow| flow.has_room(ahead_bytes)).await;
+                let _ = self.flow.subscribe().wait_for(|flow| flow.wants_more(ahead_bytes)).await;
                 Some(pager.turn(scan).await)
             };
             tokio::select! {

@@ -109,15 +109,23 @@ fn next_data(socket: &Socket, body: &mut Body) -> impl Future<Output = io::Resul
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
     use axum::Extension;
     use axum::routing::get;
     use futures::future::join_all;
     use futures::stream;
     use roundhouse_sim_machine::SimDisk;
     use tokio::net::{TcpListener, TcpStream};
+    use tokio::task::JoinHandle;
+    use tokio::time::{Instant, sleep};
 
     use super::*;
     use crate::server::socket::try_read;
+    use crate::server::spool::Spooler;
     use crate::{Limits, serve};
 
     /// More than the kernel takes for a client that does not read.
@@ -152,5 +160,54 @@ mod tests {
             clients.push(client);
         }
         assert_eq!(join_all(clients.into_iter().map(count_bytes)).await, [PIECE_COUNT * PIECE.len(); 24]);
+    }
+
+    fn used_bytes(disk: &SimDisk) -> u64 {
+        disk.space().map(|it| it.total_bytes - it.free_bytes).unwrap()
+    }
+
+    /// Begins to send 25 pieces, and gives the client's end. Unlike TCP, such a socket takes no more once it has been full.
+    fn follow(spooler: &Arc<Spooler>) -> (UnixStream, JoinHandle<io::Result<()>>) {
+        let ((ours, theirs), spooler) = (UnixStream::pair().unwrap(), spooler.clone());
+        ours.set_nonblocking(true).and(theirs.set_nonblocking(true)).unwrap();
+        rustix::net::sockopt::set_socket_send_buffer_size(&ours, PIECE.len()).unwrap();
+        let socket = Socket::from(std::net::TcpStream::from(OwnedFd::from(ours)));
+        let sending = async move {
+            for _ in 0..25 {
+                send_slowly(&socket, spooler.stash.keep(&PIECE[..])?).await?;
+            }
+            Ok(())
+        };
+        (theirs, tokio::spawn(sending))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_that_never_reads_is_cut_off_after_two_minutes_and_its_space_is_free() {
+        let (disk, began) = (SimDisk::new(0), Instant::now());
+        disk.set_size(1 << 20);
+        let spooler = Arc::new(Spooler::new(disk.mount(), 0));
+        let (_client, sending) = follow(&spooler);
+        sleep(Duration::from_secs(119)).await;
+        assert!(!sending.is_finished() && used_bytes(&disk) > 0);
+        assert_eq!(sending.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!((began.elapsed().as_secs(), used_bytes(&disk)), (120, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn followers_that_never_read_neither_fill_the_disk_nor_cut_off_one_that_does() {
+        let disk = SimDisk::new(0);
+        disk.set_size(1 << 20);
+        let spooler = Arc::new(Spooler::new(disk.mount(), 0));
+        let ((mut reader, sending), mut text, mut stalled) = (follow(&spooler), Vec::new(), Vec::new());
+        for _ in 0..100 {
+            stalled.push(follow(&spooler));
+            sleep(Duration::from_millis(100)).await;
+            _ = reader.read_to_end(&mut text);
+            assert!(used_bytes(&disk) < 512 << 10);
+        }
+        assert!(sending.await.unwrap().is_ok() && text == PIECE.repeat(25));
+        let (mut first, sending) = stalled.swap_remove(0);
+        _ = first.read_to_end(&mut text);
+        assert_eq!(sending.await.unwrap().unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 }
