@@ -212,7 +212,7 @@ fn a_quota_is_no_reason_to_date_a_manual_batch() {
 #[test]
 fn neither_the_count_for_a_quotas_move_nor_a_duration_that_overtakes_its_probe_dates_a_manual_batch() {
     for is_overtaken in [false, true] {
-        let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+        let mut bench = Bench::upgraded(Cluster { manual_batches: true, ..Cluster::of_size(1) });
         tick(&mut bench, 10);
         bench.save(insert(MATCHING, 100)).unwrap();
         let early = bench.cluster_state.probe_for_count(MATCHING, true).unwrap();
