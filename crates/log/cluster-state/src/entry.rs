@@ -148,6 +148,8 @@ pub enum Command {
     RecoverAndUpgrade(Vec<u8>),
     /// Lists an archive whose follower is heard, or notes from when on it has been silent. From format 18.
     NoteArchive(u64, Option<u64>),
+    /// As [`Command::Weigh`], unless that would fix the open batch's time. From format 18.
+    WeighUndated(LayoutId),
 }
 
 /// What goes with the end of a batch.
@@ -205,6 +207,7 @@ impl Command {
             | Self::Halt(measure)
             | Self::Strand(measure)
             | Self::Weigh(measure)
+            | Self::WeighUndated(measure)
             | Self::Weighed(measure, ..)
             | Self::SaveDropped(measure, _)
             | Self::Checkpoint(measure) => Some(measure),
