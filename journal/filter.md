@@ -183,7 +183,7 @@ With the filter under most of the auction's tests, no result was wrong. Limits o
 | `tenders` under a trickle, with the default S | 0.985 | 0.954 | Nothing: the switch cost keeps pairs that the test expects to change. |
 
 - A claim on a fleet's pair that readers lack takes at least two more rounds.
-- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No test has been found that gets there, and that way was tested only by forcing it.
+- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. [Claims beside a mass outbidding](bugs/claims-beside-outbidding.md) get there on the smallest nodes.
 - The marks take a quarter of a byte a load, and as much again in a long job, and a capacity's update 16 bytes until its job begins. These come out of the working memory, which stops growing at 20 MiB. A full cell of gigabytes of lone edges can thus be 1.5% over its charge.
 - In an ordinary pass all cells judge the same chains: 18,000 pairs on nodes of 64 MiB, or 32,000 in a large one.
 

@@ -59,6 +59,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [idle-capacities-slow-every-job](idle-capacities-slow-every-job.md) | Millions of capacities made every job of a small graph take seconds |
 | [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
 | [shrinking-fleet-takes-hundreds-of-rounds](shrinking-fleet-takes-hundreds-of-rounds.md) | Lowering a great fleet's capacity takes the auction hundreds of rounds. **Fixed in part** |
+| [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding take hundreds of rounds, and can break P10. **Open** |
 
 | connectors and the chart | |
 |---|---|
@@ -352,6 +353,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one |
 | [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 | [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
+| [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches. **Open** |
 
 | betweenness, and graphs that fail | |
 |---|---|

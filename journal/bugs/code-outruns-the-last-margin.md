@@ -10,3 +10,5 @@
 A script that read the nodes' sizes every few milliseconds still saw up to 26.4 MiB for a moment. Those pages are a cache that the kernel may drop. Neither 0.4.0 nor a release build was measured so.
 
 **Test.** `code_goes_between_two_looks_only_at_the_very_cap`, and the story. What is left has none.
+
+An outside test later saw nodes of 32 MiB at 32.1 to 32.6, in 3 of about 40 runs in which most pairs were outbid. The cause of that was not looked into.

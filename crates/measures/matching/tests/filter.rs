@@ -334,3 +334,23 @@ fn share_of_the_auction(family: &str, edge_count: usize, setup: Setup, switch_co
     });
     weights[0] / weights[1]
 }
+
+/// Expected to fail: see journal/bugs/claims-beside-outbidding.md.
+#[test]
+#[should_panic = "thirty rounds or more"]
+fn claims_beside_bids_that_outbid_half_of_all_pairs_take_under_thirty_rounds() {
+    const COUNT: u64 = 45_000;
+    let mut grid = filtered(setup(0, (1, 2), 2 << 20), true, 10).grid;
+    let right = |number: u64| mix(number) % COUNT;
+    let offer = |number: u64| Update::weighted(number / 5, right(number), 1 + (mix(number) % 1000) as u32);
+    let mut batches = vec![Vec::from_iter((0..5 * COUNT).map(offer))];
+    batches.extend((0..20).map(|number| vec![offer(number)]));
+    for turn in 0..12 {
+        let rivals = (0..COUNT / 4).map(|it| 4 * it + turn).filter(|_| turn < 2);
+        let claims = (0..40).map(|it| mix(turn * 400 + it) % (5 * COUNT)).map(|it| Update::claim(it / 5, right(it), 1));
+        batches.push(rivals.map(|it| Update::weighted(COUNT + it, it, 3000)).chain(claims).collect());
+    }
+    let reports = Vec::from_iter(batches.iter().zip(1..).map(|(updates, batch)| grid.run(Batch(batch), updates)));
+    assert!(reports[1..].iter().all(|report| switch_cost(report) == 10));
+    assert!(reports[1..].iter().all(|report| report.exchanges < 29), "it takes thirty rounds or more");
+}

@@ -68,6 +68,8 @@ pub const FORMAT: Format = *b"filter02";
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
 /// The differences have no more to give after so many passes without progress.
 const BARREN_MAX: u8 = 24;
+/// Nothing proves that progress comes to an end. So a job that P4 or a claim still holds up after so many passes stands aside.
+const PASSES_MAX: u32 = 1_500;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
 const PASSES_PER_WIDE: usize = 4;
@@ -451,6 +453,7 @@ impl<W: Weight> Course<W> {
             false if is_enough && is_clogged && may_clear => Verdict::Stop,
             _ if is_enough && is_clogged => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
+            _ if !is_good && self.published_count >= PASSES_MAX => Verdict::StandAside,
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
                 self.wide = Some(Wide::new(step, Terms::new(switch_cost, ending.has_changed_graph)));
