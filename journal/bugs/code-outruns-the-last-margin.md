@@ -12,3 +12,5 @@ A script that read the nodes' sizes every few milliseconds still saw up to 26.4 
 **Test.** `code_goes_between_two_looks_only_at_the_very_cap`, and the story. What is left has none.
 
 An outside test later saw nodes of 32 MiB at 32.1 to 32.6, in 3 of about 40 runs in which most pairs were outbid. The cause of that was not looked into.
+
+As the program grew, the story failed again, in 1 of 48 runs. With a margin of three quarters, none of 48 did: the greatest peak was 22.5 MiB for 24.9, and the median 20.0 for 20.9. The further unmapping was not timed.

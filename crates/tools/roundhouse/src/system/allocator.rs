@@ -24,7 +24,7 @@ const CODE_MARGIN_BYTES: u64 = 5 << 20;
 /// counted block, and after this many small ones.
 const GLANCING_MARGIN_BYTES: u64 = 14 << 20;
 const SMALL_BLOCKS_PER_GLANCE: u32 = 32;
-/// A glance unmaps the code only this near the cap, as most of it comes straight back. Where much code is mapped, as much as half
+/// A glance unmaps the code only this near the cap, as most of it comes straight back. Where much code is mapped, as much as three quarters
 /// of that can be added before the next glance, and so is the margin.
 const LAST_MARGIN_BYTES: u64 = 5 << 19;
 /// So near the cap, they are mapped in small pieces. In the usual ones, a start or a first request can map over ten MiB
@@ -75,7 +75,8 @@ impl Watch {
     fn cannot_wait(&self, bytes: u64, resident_and_code_bytes: impl FnOnce() -> (u64, u64)) -> bool {
         self.is_near.load(Ordering::Relaxed) && {
             let (resident_bytes, code_bytes) = resident_and_code_bytes();
-            resident_bytes.saturating_add(bytes).saturating_add(LAST_MARGIN_BYTES.max(code_bytes / 2)) > self.cap_bytes
+            resident_bytes.saturating_add(bytes).saturating_add(LAST_MARGIN_BYTES.max(code_bytes / 4 * 3))
+                > self.cap_bytes
         }
     }
 }
@@ -162,8 +163,8 @@ mod tests {
         assert!(!watch.is_short_of_room(9 * MIB) && !watch.cannot_wait(0, || unreachable!("it is far from its cap")));
         assert!(!watch.is_short_of_room(18 * MIB));
         let cannot_wait =
-            |block_mib, resident_mib| watch.cannot_wait(block_mib * MIB, || (resident_mib * MIB, 4 * MIB));
+            |block_mib, resident_mib| watch.cannot_wait(block_mib * MIB, || (resident_mib * MIB, 3 * MIB));
         assert_eq!([cannot_wait(0, 21), cannot_wait(1, 21), cannot_wait(0, 22)], [false, true, true]);
-        assert_eq!([10, 11].map(|code_mib| watch.cannot_wait(0, || (19 * MIB, code_mib * MIB))), [false, true]);
+        assert_eq!([6, 7].map(|code_mib| watch.cannot_wait(0, || (19 * MIB, code_mib * MIB))), [false, true]);
     }
 }
