@@ -192,6 +192,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside the hardware's limit |
 | [speed-questions](speed-questions.md) | the questions for which real machines were borrowed, after release 0.4.0 |
+| [large-runs](large-runs.md) | The commands and caveats of the benchmark on billions of edges, on several machines and during growth |
 
 ## Designs that are gone
 

@@ -2,7 +2,7 @@
 
 > Area: testing and measuring. Status: current. Summary: 2 billion priced edges on twelve machines: the workload, what it does not test, and the runs
 
-The target asks for 0.99 of the best weight on a graph that no reference can solve, while machines fail. [docs/benchmarking.md](../docs/benchmarking.md#priced-edges-on-several-machines) has the commands.
+The target asks for 0.99 of the best weight on a graph that no reference can solve, while machines fail. [The method](large-runs.md#priced-edges-on-several-machines) has the commands.
 
 ## The graph
 

@@ -9,7 +9,7 @@ Their traffic passes through tunnels on their own cores, and their hosts withhel
 
 ## Release 0.4.0
 
-The stream is 90 s of 1e32623c, and the load is of 7345c974. [The benchmark's guide](../docs/benchmarking.md#where-the-time-goes) has the commands.
+The stream is 90 s of 1e32623c, and the load is of 7345c974. [The method](large-runs.md#where-the-time-goes) has the commands.
 
 | | the stream: all 1,123 jobs | its slowest 1% | the load: all 1,427 jobs |
 |---|--:|--:|--:|

@@ -5,7 +5,7 @@
     peers/machines.py watch /var/lib/roundhouse > usage-ash.jsonl &                      # on each machine
     peers/machines.py report calm.json zone.json --usage usage-*.jsonl                    # of `bench --json`
 
-`report` lines the machines up with each run by their clocks. docs/benchmarking.md has a whole run.
+`report` lines the machines up with each run by their clocks. journal/large-runs.md has a whole run.
 """
 
 import argparse
