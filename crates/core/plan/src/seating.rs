@@ -76,6 +76,7 @@ impl Seating {
             pending: None,
             idle_after: None,
             rebuild: None,
+            given_up: Default::default(),
         }
     }
 

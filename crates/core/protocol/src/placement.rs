@@ -116,13 +116,16 @@ pub struct LayoutPlacement {
     pub relays: Vec<Vec<NodeId>>,
     /// The newest checkpoint that was whole on enough disks. New copies start from it.
     pub stable: Checkpoint,
-    /// The checkpoint that is being made, if any. There is one at a time, and it is never given up.
+    /// The checkpoint that is being made, if any. There is one at a time.
     pub pending: Option<Batch>,
     /// Its last job, if it has had neither jobs nor updates for a while. Copies that have finished that ask for nothing more.
     pub idle_after: Option<Batch>,
     /// The jobs since `stable` that another release's method has published, if there may be any.
     #[serde(with = "Since::<17>")]
     pub rebuild: Option<Arc<Rebuild>>,
+    /// The last checkpoint that was given up for want of disk space. None up to it is ordered again.
+    #[serde(with = "Since::<18>")]
+    pub given_up: Batch,
 }
 
 /// How a graph's cells get past the jobs of an older method. They run those with their own, and nobody is shown the results.
@@ -163,7 +166,13 @@ impl LayoutPlacement {
             pending: None,
             idle_after: None,
             rebuild: None,
+            given_up: Batch(0),
         }
+    }
+
+    /// Whether the checkpoint at `batch` has been given up. If so, no later placement makes it stable.
+    pub fn has_given_up(&self, batch: Batch) -> bool {
+        self.stable.batch < batch && batch <= self.given_up && self.pending != Some(batch)
     }
 
     /// Whether `stable` has files. Until it has, a new copy starts from the empty graph, or from an import.

@@ -337,6 +337,7 @@ impl ClusterState {
                     }
                 }
             }
+            Command::GiveUpCheckpoint(measure, batch) => self.give_up_checkpoint(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),
             Command::WeighUndated(measure) => self.weigh_undated(*measure),
             Command::Weighed(measure, at, need) => self.layout_state_mut(*measure).needs.end_usage_probe(at.0, *need),

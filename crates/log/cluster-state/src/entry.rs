@@ -150,6 +150,8 @@ pub enum Command {
     NoteArchive(u64, Option<u64>),
     /// As [`Command::Weigh`], unless that would fix the open batch's time. From format 18.
     WeighUndated(LayoutId),
+    /// Gives up the pending checkpoint, if it is still the one at this batch. From format 18.
+    GiveUpCheckpoint(LayoutId, Batch),
 }
 
 /// What goes with the end of a batch.
@@ -203,6 +205,7 @@ impl Command {
             Self::Publish(Finished { measure, .. })
             | Self::Precede(Precedence { measure, .. })
             | Self::Stabilize(measure, _)
+            | Self::GiveUpCheckpoint(measure, _)
             | Self::Reimport(measure)
             | Self::Halt(measure)
             | Self::Strand(measure)

@@ -207,6 +207,9 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
                 .read(|cluster_state| cluster_state.has(*measure).then(|| cluster_state.name(*measure).to_owned()));
             tracing::info!(graph, "a dropped graph is purged, as its day is over or it cannot be kept");
         }
+        Command::GiveUpCheckpoint(measure, batch) => {
+            tracing::warn!(%measure, %batch, "a checkpoint is given up, as the disks have no space for it")
+        }
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
     }

@@ -40,6 +40,8 @@ pub(crate) struct Network {
     pub(crate) distances_ms: BTreeMap<NodeId, u64>,
     /// The nodes with a bad link, and the share of all that they send and receive that is lost.
     pub(crate) losses: BTreeMap<NodeId, f64>,
+    /// The same for single links, each with its lower end first.
+    pub(crate) link_losses: BTreeMap<(NodeId, NodeId), f64>,
     /// A hash of every packet so far and of its time.
     pub(crate) trace: u64,
     pub(crate) sent_count: u64,
@@ -50,8 +52,8 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(rng: Rng) -> Self {
-        let (cuts, distances_ms, losses, in_flight) = Default::default();
-        Self { weather: Weather::CALM, cuts, distances_ms, losses, trace: 0, sent_count: 0, rng, in_flight }
+        let (cuts, distances_ms, losses, link_losses, in_flight) = Default::default();
+        Self { weather: Weather::CALM, cuts, distances_ms, losses, link_losses, trace: 0, sent_count: 0, rng, in_flight }
     }
 
     pub(crate) fn send(&mut self, now_ms: u64, packet: Packet) {
@@ -60,6 +62,8 @@ impl Network {
         self.trace = facts.into_iter().fold(self.trace, |trace, fact| mix(trace ^ fact));
         self.sent_count += 1;
         let losses = [packet.from, packet.to].into_iter().filter_map(|node| self.losses.get(&node).copied());
+        let link = (packet.from.min(packet.to), packet.from.max(packet.to));
+        let losses = losses.chain(self.link_losses.get(&link).copied());
         if self.cuts.contains(&(packet.from, packet.to)) || self.rng.f64() < losses.fold(self.weather.loss, f64::max) {
             return;
         }

@@ -168,6 +168,11 @@ impl World {
         self.network.distances_ms.insert(node, ms);
     }
 
+    /// Loses this `share` of the frames between two nodes. Neither takes itself for lossy, as its other links are sound.
+    pub fn set_link_loss(&mut self, one: NodeId, other: NodeId, share: f64) {
+        self.network.link_losses.insert((one.min(other), one.max(other)), share);
+    }
+
     /// Loses this `share` of the frames that a node sends and receives.
     pub fn set_loss(&mut self, node: NodeId, share: f64) {
         self.network.losses.insert(node, share);

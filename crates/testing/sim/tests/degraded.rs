@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use crate::cases::side_by_side;
-use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::{Cluster, MATCHING};
+use axum::http::Method;
+use roundhouse_model::{Grid, NodeId, Update};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};
 use roundhouse_sim_machine::Trouble;
 
@@ -203,6 +204,74 @@ fn a_worker_that_loses_packets_loses_its_cell() {
     assert!(longest < SECOND / 8, "{longest:?}");
     sim.machines.world.set_loss(victim, 0.0);
     sim.finish().unwrap();
+}
+
+/// See journal/bugs/one-lossy-link-is-not-found.md.
+#[test]
+#[should_panic = "the link still holds results up"]
+fn results_go_round_one_link_that_loses_packets() {
+    let mut sim = start(9, false);
+    let runners = Vec::from_iter(replica_nodes(&sim).concat().into_iter().filter(|it| workers(&sim).contains(it)));
+    let sound = work(&mut sim, 10 * SECOND);
+    assert!(sound < SECOND / 8, "{sound:?}");
+    let longest = runners[1..].iter().map(|&other| {
+        sim.machines.world.set_link_loss(runners[0], other, 0.15);
+        work(&mut sim, 10 * SECOND);
+        let longest = work(&mut sim, 20 * SECOND);
+        sim.machines.world.set_link_loss(runners[0], other, 0.0);
+        longest
+    });
+    let longest = Vec::from_iter(longest);
+    sim.finish().unwrap();
+    assert!(longest.iter().all(|&it| it < SECOND / 8), "the link still holds results up: {longest:?}");
+}
+
+/// See journal/bugs/one-lossy-link-is-not-found.md.
+#[test]
+#[should_panic = "it keeps its clients"]
+fn a_gateway_that_loses_packets_answers_at_once_or_sends_its_clients_away() {
+    let mut sim = start(9, false);
+    let leader = crate::stalls::status(&mut sim).leader;
+    let victim = sim.machines.gateways().into_iter().rfind(|&it| Some(it) != leader).unwrap();
+    let status_within = |sim: &mut Simulation, path: &str| {
+        let mut task = sim.machines.send_plain(victim, Method::GET, path, String::new()).unwrap();
+        sim.run_for(SECOND / 8);
+        task.poll().flatten().flatten().map(|reply| reply.0)
+    };
+    let slow_count =
+        |sim: &mut Simulation| (0..40).filter(|_| status_within(sim, "/v1/graphs/compat/matching").is_none()).count();
+    assert_eq!(slow_count(&mut sim), 0);
+    sim.machines.world.set_loss(victim, 0.15);
+    sim.run_for(20 * SECOND);
+    let slow_count = slow_count(&mut sim);
+    let is_shunned = (0..10).all(|_| status_within(&mut sim, "/healthz") == Some(503));
+    assert!(slow_count == 0 || is_shunned, "it keeps its clients, and {slow_count} of 40 reads are slow");
+}
+
+#[test]
+fn a_matching_goes_on_without_a_worker_whose_computing_hangs() {
+    let mut sim = start(9, false);
+    let victim = replica_nodes(&sim).concat().into_iter().rfind(|node| workers(&sim).contains(node)).unwrap();
+    sim.machines.world.set_slowness(victim, 10_000_000);
+    let longest = work(&mut sim, 20 * SECOND);
+    assert!(longest < 10 * SECOND, "{longest:?}");
+}
+
+/// See journal/bugs/hung-computing-keeps-betweenness.md.
+#[test]
+#[should_panic = "its cell stays where it hangs"]
+fn betweenness_goes_on_without_a_worker_whose_computing_hangs() {
+    let mut sim = Simulation::start(&Cluster { betweenness_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(16) }, 1);
+    sim.await_health();
+    let placement = sim.machines.layouts.placement().unwrap();
+    let victim = placement.measures[&BETWEENNESS].replica_nodes[0][0];
+    assert!(workers(&sim).contains(&victim));
+    sim.machines.world.set_slowness(victim, 10_000_000);
+    let (status, receipt) = crate::graphs::ask(&mut sim, 0, Method::POST, "graphs/routes/updates", "insert,1,2,3");
+    assert_eq!(status, 200);
+    sim.run_for(90 * SECOND);
+    let path = format!("graphs/routes/betweenness?min_batch={}", receipt["batch"]);
+    assert_eq!(crate::graphs::ask(&mut sim, 0, Method::GET, &path, "").0, 200, "its cell stays where it hangs");
 }
 
 #[test]

@@ -27,6 +27,9 @@ use crate::{Closing, ClusterState, Obstacle};
 const MANY_RESULTS: u64 = 16_384;
 const LOG_BYTES_PER_SAVED_RESULT: u64 = 256;
 
+/// The format from which a pending checkpoint can be given up.
+const GIVES_UP_CHECKPOINTS: FormatVersion = FormatVersion(18);
+
 impl ClusterState {
     /// What keeps the open batch from being closed, if anything does.
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
@@ -273,6 +276,33 @@ impl ClusterState {
             self.layout_state_mut(measure).is_halted = false;
             self.expect_balance(measure);
         }
+    }
+
+    /// The pending checkpoint of `measure`, if the graph can do without it.
+    ///
+    /// Its job must be published, and the leader must be free to close another that ends in one. A move counts on its checkpoints.
+    pub(crate) fn dispensable_checkpoint(&self, measure: LayoutId) -> Option<Batch> {
+        let placement = self.placement();
+        let is_plain = self.format() >= GIVES_UP_CHECKPOINTS
+            && !self.is_manual
+            && self.is_graph(measure)
+            && placement.migration_to(measure).is_none()
+            && placement.due_conversion(measure).is_none();
+        is_plain.then(|| self.reported_checkpoint(measure))?.filter(|&batch| batch < self.open_batch)
+    }
+
+    /// Gives up the pending checkpoint, if it is the one at `batch`.
+    ///
+    /// Its job stays as it is, so that all copies forget the same results. They only write no file after it.
+    pub(crate) fn give_up_checkpoint(&mut self, measure: LayoutId, batch: Batch) {
+        if self.dispensable_checkpoint(measure) != Some(batch) {
+            return;
+        }
+        let (cut, layout_state) = (self.cuts.cut, self.layout_state_mut(measure));
+        layout_state.wear.first_update = layout_state.trail.first_needed().map(|_| cut);
+        layout_state.wear.jobs = layout_state.wear.jobs.max(CHECKPOINT_EVERY_JOBS);
+        let part = self.placement_state.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
+        (part.pending, part.given_up) = (None, batch);
     }
 
     /// Moves the cut, and lays a cut point if none has been laid for long, as entries without updates also add up.

@@ -6,6 +6,8 @@
 //! A node is given a cell's checkpoints only if they leave it well above that. If no third node has the space, a checkpoint becomes
 //! stable on two, as it does when there is no third node: only a new one lets the log and the outboxes go.
 
+mod copies;
+mod misfits;
 mod peaks;
 pub(super) mod watch;
 
@@ -73,6 +75,9 @@ impl Survey<'_> {
         let Some(vitals @ Vitals { space: Some(space), .. }) = self.live_vitals(node) else { return true };
         if assignment.task == Task::Relay {
             return true;
+        }
+        if self.would_crowd((node, member), assignment) {
+            return false;
         }
         if member.assignments.contains(&assignment.with(Task::Keep)) {
             return self.has_or_can_fetch(node, assignment) && !self.would_fail_too(node, assignment);

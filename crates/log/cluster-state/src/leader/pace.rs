@@ -345,8 +345,9 @@ impl Pace<'_> {
         let has_changed = layout_state.wear.first_update.is_some()
             || layout_state.wear.jobs >= CHECKPOINT_EVERY_JOBS
             || layout_state.has_much_to_forget(graph);
-        let wants_checkpoint = (has_changed && cluster_state.is_checkpoint_due(measure, 0))
-            || (self.wants_room && cluster_state.can_free_room(measure))
+        let is_resting = self.roll.is_some_and(|it| it.disks.misfits.is_resting(measure));
+        let wants_checkpoint = (has_changed && !is_resting && cluster_state.is_checkpoint_due(measure, 0))
+            || (self.wants_room && !is_resting && cluster_state.can_free_room(measure))
             || (self.roll.is_some_and(|it| it.disks.wants_checkpoint(measure))
                 && cluster_state.pending(measure).is_none());
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network

@@ -93,6 +93,7 @@ impl<'a> Survey<'a> {
             .then_some(Command::Limit(limits))
             .or_else(|| self.stabilization())
             .or_else(|| self.rescue_by_way_of_disks())
+            .or_else(|| self.roll.disks.misfits.chore(cluster_state))
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| cluster_state.following_chore(self.roll.is_followed))

@@ -238,9 +238,7 @@ fn runners(crew: &Crew) -> Vec<Vec<NodeId>> {
     crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.clone()
 }
 
-/// See journal/bugs/handover-fills-short-disks.md.
 #[test]
-#[should_panic = "cells are piled up"]
 fn a_node_whose_cells_fail_for_space_loses_a_spare_one_although_no_other_copy_catches_up() {
     let (mut crew, away) = (small_crew(), NodeId(1));
     crew.down.insert(away);
@@ -370,15 +368,52 @@ fn a_checkpoint_waits_for_the_archive_although_a_write_lacks_disk_space() {
     assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].pending, None);
 }
 
-/// See journal/bugs/checkpoint-that-never-fits.md.
-#[test]
-#[should_panic = "it is still pending"]
-fn a_checkpoint_that_fits_nowhere_is_given_up() {
+/// A crew whose pending checkpoint no node gets, with so much free on each disk.
+fn crew_without_its_checkpoint(free_mib: u64) -> (Crew, Batch) {
     let mut crew = small_crew();
     crew.slow_keepers.extend([0, 1, 2].map(NodeId));
-    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 36 * MIB);
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = free_mib * MIB);
     crew.bench.save(delete(MATCHING)).unwrap();
-    crew.bench.run(false, [40 * MIB, 0]);
-    crew.run_ms(120_000);
-    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].pending.is_none(), "it is still pending");
+    let batch = crew.bench.run(false, [40 * MIB, 0]);
+    (crew, batch)
+}
+
+/// Runs for so long while the leader watches the disks. Returns the pending checkpoint, and the last that was given up.
+fn watch(crew: &mut Crew, ms: u64) -> (Option<Batch>, Batch) {
+    for _ in 0..ms / 100 {
+        crew.run_ms(100);
+        crew.roll.review_disks(&crew.bench.cluster_state, crew.bench.now_ms);
+    }
+    let part = &crew.bench.cluster_state.placement().measures[&MATCHING];
+    (part.pending, part.given_up)
+}
+
+#[test]
+fn a_checkpoint_that_fits_nowhere_is_given_up() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36);
+    assert_eq!(watch(&mut crew, 10_000), (Some(batch), Batch(0)));
+    assert_eq!(watch(&mut crew, 20_000), (None, batch));
+    let is_put_off = |crew: &Crew| crew.roll.disks.heed(Closing::default()).saving.contains(&MATCHING);
+    assert!(is_put_off(&crew));
+    crew.bench.commit(Command::Stabilize(MATCHING, batch));
+    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch < batch);
+    watch(&mut crew, 60_000);
+    assert!(!is_put_off(&crew));
+    crew.slow_keepers.clear();
+    assert!(stabilizes(&mut crew, 3_000));
+}
+
+#[test]
+fn a_checkpoint_that_is_only_slow_is_not_given_up() {
+    let (mut crew, batch) = crew_without_its_checkpoint(1_000);
+    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+}
+
+#[test]
+fn a_stable_checkpoint_is_not_given_up_by_a_late_entry() {
+    let mut crew = small_crew();
+    assert!(stabilizes(&mut crew, 3_000));
+    let stable = crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch;
+    crew.bench.commit(Command::GiveUpCheckpoint(MATCHING, stable));
+    assert_eq!(watch(&mut crew, 100), (None, Batch(0)));
 }

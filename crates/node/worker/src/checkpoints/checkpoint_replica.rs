@@ -136,12 +136,14 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
 }
 
 /// This is safe on any placement, however old: stable only moves forward, and a dropped graph's number is never used again.
+/// Nor is the batch of a checkpoint that was given up.
 ///
 /// That holds only within one history, so a file must also be [removable](strays::keep_removable).
 fn is_needless(placement: &Placement, which: Holding) -> bool {
     let Some(stable) = stable(placement, which.measure) else { return which.measure < placement.next_measure };
     // A forced recovery cannot go on from an export, so that replaces nothing.
-    which.batch < stable && placement.migration_from(which.measure).is_none_or(|it| it.saved_as != Some(stable))
+    (which.batch < stable && placement.migration_from(which.measure).is_none_or(|it| it.saved_as != Some(stable)))
+        || placement.measures[&which.measure].has_given_up(which.batch)
 }
 
 fn stable(placement: &Placement, measure: LayoutId) -> Option<Batch> {

@@ -64,6 +64,7 @@ impl RunningCell<'_> {
         // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
         let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
         let whole_for = self.shared.sizes_to_save_whole(which.measure);
+        let is_wanted = !self.shared.with_placement(which.measure, |it| it.has_given_up(which.batch));
         let saving = self.handle.saving.clone().lock_owned().await;
         let (keep, handle) = (self.keep().await, self.handle.clone());
         let save = move |State { cell, history, lineage, prover, .. }: &mut State| {
@@ -83,7 +84,7 @@ impl RunningCell<'_> {
                     Draft::begin_with(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft.with_prices(prover.kept()), cell_bytes))
             };
-            let written = files.write_lock(which).map(begin).transpose();
+            let written = is_wanted.then(|| files.write_lock(which)).flatten().map(begin).transpose();
             lineage.advance(&mut **cell, history);
             lineage.previous.take_if(|_| is_whole);
             written

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Durations, Request};
 
+use super::misfits::Misfits;
 use super::peaks::{MoveSizes, Room, Tier};
 use crate::leader::{Intake, Roll, Survey};
 use crate::limits::{JOBS_SINCE_STABLE_MAX, MANUAL_UPDATES_MIN};
@@ -23,7 +24,7 @@ const REST_PER_MS: u64 = 8;
 const PRESSED_MS: u64 = 2_000;
 /// An insert waits no longer for checkpoints that may not make its room, beyond the time that they take at this speed.
 const PATIENCE_MS: u64 = 8_000;
-const SAVED_BYTES_PER_MS: u64 = 20 << 10;
+pub(super) const SAVED_BYTES_PER_MS: u64 = 20 << 10;
 /// Inserts that have not come again for this long have been given up.
 const GIVEN_UP_MS: u64 = 90_000;
 /// By this long after a checkpoint is stable, the nodes have dropped the last one and said so.
@@ -52,8 +53,9 @@ pub struct DiskWatch {
     ample_bytes: [i64; 3],
     tidyings: BTreeMap<LayoutId, Tidying>,
     wanted: Vec<LayoutId>,
-    /// The graphs whose checkpoints would not fit yet. One that is ordered is never given up, and never gets smaller.
+    /// The graphs whose checkpoints would not fit yet. One that is ordered never gets smaller.
     put_off: Vec<LayoutId>,
+    pub(in crate::leader) misfits: Misfits,
     /// See [`Survey::saved_bytes_max`].
     pub(super) saved_bytes_max: BTreeMap<LayoutId, u64>,
     /// Those of the move that is under way, if this leader has begun it.
@@ -112,7 +114,7 @@ fn has_expired(state: &ClusterState, measure: LayoutId) -> bool {
 }
 
 /// Whether the jobs since the stable checkpoints are far from their caps, at which no further one could order a checkpoint.
-fn can_put_checkpoints_off(state: &ClusterState) -> bool {
+pub(super) fn can_put_checkpoints_off(state: &ClusterState) -> bool {
     let counts = state.states.layouts.values().map(|it| it.trail.job_count().max(it.batch_times.told_count()));
     !state.is_manual && counts.sum::<usize>() < JOBS_SINCE_STABLE_MAX / 4
 }
@@ -141,7 +143,10 @@ impl Roll {
         let survey = Survey::new(state, self, now_ms);
         let saved_bytes_max = state.measures().filter_map(|id| Some((id, survey.saved_bytes_max(id)?))).collect();
         let room = survey.disk_room();
+        let has_room = room.is_none_or(|room| room.bytes[Tier::Inserts as usize] >= 0);
+        let misfits = self.disks.misfits.reviewed(&survey, has_room);
         let watch = &mut self.disks;
+        watch.misfits = misfits;
         (watch.room, watch.logged_bytes, watch.saved_bytes_max) = (room, state.end.bytes, saved_bytes_max);
         if state.is_checkpointing() {
             watch.checkpointing_until_ms = now_ms + DROPPING_MS;
@@ -197,6 +202,8 @@ impl DiskWatch {
             }
             // Something else has filled the disks, and the log's own error will say so.
             _ if room.free_bytes < FULL_BYTES => return None,
+            // No checkpoint comes of waiting, and only deletes can make the next one fit.
+            _ if self.misfits.is_resting(request.measure) && asked_bytes <= room.usable_bytes => return None,
             _ if can_wait && !may_trickle(state, request, room.bytes[Tier::Claims as usize] >= 0) => Obstacle::Disks,
             // What is left is for drops.
             _ if room.usable_bytes < own_bytes as i64 && state.graph(request.measure).log_bytes() > TRICKLE_BYTES => {
@@ -256,7 +263,8 @@ impl DiskWatch {
     fn choose_checkpoints(&mut self, state: &ClusterState, now_ms: u64) {
         let asked = std::mem::take(&mut self.wanted);
         let must_forget_first = self.room.is_some_and(|room| room.must_forget_first) && can_put_checkpoints_off(state);
-        self.put_off = state.graphs().filter(|&id| must_forget_first && !has_expired(state, id)).collect();
+        let is_put_off = |&id: &LayoutId| self.misfits.is_resting(id) || (must_forget_first && !has_expired(state, id));
+        self.put_off = state.graphs().filter(is_put_off).collect();
         let Some(room) = self.room else { return };
         let is_short = room.bytes[Tier::Inserts as usize] < 0 || self.refused.is_some();
         let is_ordered = |measure: &LayoutId| {
@@ -279,6 +287,9 @@ impl DiskWatch {
         for measure in state.graphs() {
             let tidying = self.tidyings.entry(measure).or_default();
             tidying.follow(state, measure, now_ms);
+            if self.misfits.is_resting(measure) {
+                tidying.checkpoints_left = CHECKPOINTS_TO_TIDY;
+            }
             let is_due = tidying.checkpoints_left > 0 && (is_pressed || now_ms >= tidying.rests_until_ms);
             if is_due && room.can_save && tidying.pending_ms.is_none() && !self.put_off.contains(&measure) {
                 self.wanted.push(measure);

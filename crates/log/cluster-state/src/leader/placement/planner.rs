@@ -211,7 +211,9 @@ impl<'a> Planner<'a> {
         }
         let is_trusted = |node| survey.is_trusted(node, assignment.task) && !survey.keeps_restarting(node, assignment);
         let is_due = |it: &Shift| it.assignment == assignment && (holders.len() == copies || holders.contains(&it.to));
-        if survey.needs_successor(assignment) {
+        if let Some(node) = survey.overcrowded_holder(assignment, &self.members) {
+            self.take(node, assignment);
+        } else if survey.needs_successor(assignment) {
             self.add_copy(assignment, Need::Pressing);
         } else if survey.holders_where(assignment, is_trusted).len() < copies {
             let never_loads = |node| survey.is_live(node) && survey.reached(node, assignment).is_none();

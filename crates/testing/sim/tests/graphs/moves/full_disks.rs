@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use axum::http::Method as Verb;
 use fastrand::Rng;
-use roundhouse_model::{LayoutId, NodeId, mix};
+use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
 use roundhouse_sim::Simulation;
@@ -101,6 +101,46 @@ fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than
         story.publish_with((0..4_u64).map(|it| mix(mix(!it).wrapping_add(CAPACITY))).fold(0, u64::wrapping_add));
         story.sim.run_for(80 * SECOND);
         assert!(story.write(&offers(0)), "case {case}");
+    });
+}
+
+/// Another program takes the space just as the checkpoint is ordered, so no estimate could have known.
+#[test]
+fn results_and_deletes_go_on_after_a_checkpoint_that_does_not_fit_twice() {
+    side_by_side(0..12_u64, |case| {
+        let (node_count, free_kib) = ([3, 3, 1][case as usize % 3], 1_200 + 400 * (case / 3));
+        let matching_grid = Some(Grid::new(1, node_count as u16));
+        let cluster = Cluster { memory_bytes: 256 * MIB, matching_grid, ..Cluster::of_size(node_count) };
+        let mut story = story(&cluster, case, |_| 64 * MIB);
+        edges(0..60_000, 1).chunks(REQUEST_EDGES as usize).for_each(|request| assert!(story.write(request)));
+        story.publish();
+        story.sim.run_for(90 * SECOND);
+        let stable = story.layout().1.stable.batch;
+        let delete_one = |story: &mut Story| assert!(story.write(&[(*story.edges.keys().next().unwrap(), 0)]));
+        while story.layout().1.pending.is_none() {
+            delete_one(&mut story);
+            let until = story.sim.machines.world.now() + SECOND / 5;
+            story.await_that("time passes", |it| it.layout().1.pending.is_some() || it.sim.machines.world.now() > until);
+        }
+        for disk in story.sim.machines.nodes().into_iter().map(|node| story.sim.machines.world.disk(node)) {
+            let taken_bytes = disk.space().expect("it has a size").usable_bytes() - (free_kib << 10);
+            disk.overwrite(&DiskCopy([("foreign".into(), vec![0; taken_bytes as usize])].into()));
+        }
+        story.sim.run_for(40 * SECOND);
+        let part = story.layout().1;
+        eprintln!("case {case}: stable {stable} then {:?} pending {:?} given up {}", part.stable.batch, part.pending, part.given_up);
+        for _ in 0..3 {
+            assert!(story.write(&Vec::from_iter(story.edges.keys().take(500).map(|&ends| (ends, 0)))));
+            story.publish();
+        }
+        // A replay passes the job whose checkpoint was given up.
+        story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.disk(node).set_size(1 << 30));
+        story.sim.machines.nodes().into_iter().for_each(|node| story.restart(node));
+        story.sim.await_health();
+        story.await_that("it is saved", |story| story.layout().1.stable.batch > stable);
+        delete_one(&mut story);
+        story.publish();
+        eprintln!("case {case} is through");
     });
 }
 
