@@ -71,7 +71,7 @@ pub(crate) fn policies(cluster: &Cluster, node_count: usize, worker_count: usize
         },
         Policy {
             grid: betweenness,
-            copies: if std::env::var_os("TRY_REPLICAS").is_some() { worker_count.min(2) } else { 1 },
+            copies: 1,
             every_batch: cluster.manual_batches,
             overdue_ms: 120_000,
             wait_ms_max: 120_000,

@@ -26,17 +26,16 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The nodes that did not answer their last direct call, each with the go-between that has since reached it, if any.
 #[derive(Default)]
-pub(crate) struct Detours(Mutex<BTreeMap<NodeId, Option<NodeId>>>, Mutex<BTreeMap<NodeId, tokio::time::Instant>>);
+pub(crate) struct Detours(Mutex<BTreeMap<NodeId, Option<NodeId>>>);
 
 impl Shared {
     /// Those of `senders` whose every copy is reached only by way of others, so that nothing that they post arrives.
     pub(crate) fn cut_off(&self, measure: LayoutId, senders: &[Sender]) -> Vec<Sender> {
         let detours = self.detours.0.lock();
-        let is_sticky = std::env::var_os("TRY_DETOUR").is_some();
-        if !is_sticky && detours.values().all(Option::is_none) {
+        if detours.values().all(Option::is_none) {
             return Vec::new();
         }
-        let has_detour = |node: &NodeId| detours.get(node).is_some_and(|it| is_sticky || it.is_some());
+        let has_detour = |node: &NodeId| detours.get(node).is_some_and(Option::is_some);
         self.with_placement(measure, |placement| {
             senders.iter().copied().filter(|&sender| placement.copies(sender).iter().all(has_detour)).collect()
         })
@@ -53,12 +52,8 @@ impl Shared {
             let reply = self.host.call(to, call, patience).await;
             let detours = &mut self.detours.0.lock();
             match reply {
-                Ok(_) if std::env::var_os("TRY_DETOUR").is_some() && self.detours.1.lock().get(&to).is_some_and(|at| at.elapsed().as_secs() < 30) => {}
                 Ok(_) => drop(detours.remove(&to)),
-                Err(_) => {
-                    self.detours.1.lock().insert(to, tokio::time::Instant::now());
-                    detours.entry(to).or_default();
-                }
+                Err(_) => drop(detours.entry(to).or_default()),
             }
             reply
         };

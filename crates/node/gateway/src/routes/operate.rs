@@ -23,9 +23,6 @@ use crate::guard::TokenFaults;
     ),
 )]
 pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Error> {
-    if std::env::var_os("TRY_HEALTHZ").is_some() && gateway.host.net().has_been_lossy() {
-        return Err(Error::unavailable("this node loses packets"));
-    }
     if gateway.has_caught_up() { Ok("ok\n") } else { Err(Error::unavailable("this node is catching up")) }
 }
 

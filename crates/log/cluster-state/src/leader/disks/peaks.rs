@@ -102,13 +102,6 @@ fn difference(bytes: u64, less_bytes: u64) -> i64 {
 }
 
 impl Survey<'_> {
-    fn charges(&self) -> [u64; 2] {
-        match std::env::var("TRY_CHARGE").ok().filter(|_| self.cluster_state.is_manual) {
-            Some(it) => [it[..1].parse().unwrap(), it[1..].parse().unwrap()],
-            None => [SAVED_PER_LOGGED, TEMPORARY_PER_LOGGED],
-        }
-    }
-
     /// Whether inserts would leave too little of the disks.
     pub fn lacks_disk_space(&self) -> bool {
         self.disk_room().is_some_and(|room| room.bytes[Tier::Inserts as usize] < 0)
@@ -136,7 +129,7 @@ impl Survey<'_> {
             can_save,
             must_forget_first: can_save && room(Tier::Claims, &|peak| peak.likely_bytes + peak.remembered_bytes) < 0,
             saved_bytes: peaks.iter().map(|peak| peak.saved_bytes).max()?,
-            per_logged: most_nodes.min(COPIES_MAX) * (1 + self.charges()[0] + self.charges()[1]),
+            per_logged: most_nodes.min(COPIES_MAX) * (1 + SAVED_PER_LOGGED + TEMPORARY_PER_LOGGED),
         })
     }
 
@@ -231,12 +224,12 @@ impl Survey<'_> {
         let FileSizes { saved_bytes, temporary_bytes, .. } = self.file_sizes(node);
         let present_bytes = saved_bytes + temporary_bytes;
         // Updates that only change or delete what is there leave a cell no larger than its memory and its view.
-        let grown_bytes = (self.charges()[0] * unsaved).min((memory + views_bytes).saturating_sub(saved_bytes));
+        let grown_bytes = (SAVED_PER_LOGGED * unsaved).min((memory + views_bytes).saturating_sub(saved_bytes));
         let shrunk_bytes = (u128::from(saved_bytes) * u128::from(settled) / u128::from(past.max(1))) as u64;
         let moving_bytes = self.roll.disks.move_sizes.get(&node).map(|bytes| bytes.saturating_sub(present_bytes));
         peak.present_bytes += present_bytes;
         peak.saved_bytes += saved_bytes;
-        peak.backlog_bytes += grown_bytes + self.charges()[1] * unreported;
+        peak.backlog_bytes += grown_bytes + TEMPORARY_PER_LOGGED * unreported;
         peak.saved_bytes += if peak.nodes.len() == 1 { displaced_bytes } else { 0 };
         peak.likely_bytes += shrunk_bytes + grown_bytes.min(USUAL_SAVED_PER_LOGGED * unsaved);
         peak.remembered_bytes += temporary_bytes.min(saved_bytes.saturating_sub(shrunk_bytes));

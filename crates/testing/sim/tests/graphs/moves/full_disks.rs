@@ -183,22 +183,6 @@ fn an_open_manual_batch_gets_507_only_if_its_edges_do_not_fit() {
     assert!(!is_refused || story.add_dense_edges(2_000) == 0, "the 507 has passed");
 }
 
-#[test]
-fn try_charges() {
-    side_by_side([0, 1, 10], |degree| {
-        let mut story = Story::of_manual_batches();
-        let count = match degree {
-            0 => story.add_dense_edges(2_000_000),
-            _ => (0..).step_by(500).find(|&it| !story.write(&edges(it..it + 500, degree))).unwrap() as usize,
-        };
-        eprintln!("TRY degree {degree}: 507 at {count}");
-        story.publish();
-        story.sim.run_for(10 * SECOND);
-        let more = story.add_dense_edges(2_000);
-        eprintln!("TRY degree {degree}: published, and {more} more are taken");
-    });
-}
-
 /// No insert is waiting here, so only the move could ask for the space.
 #[test]
 fn a_move_to_further_nodes_waits_for_the_space_of_its_export() {

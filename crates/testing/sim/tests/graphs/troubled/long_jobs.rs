@@ -105,13 +105,13 @@ fn betweenness_has_a_result_although_no_worker_lives_for_a_whole_job() {
         sim.run_for(SECOND);
     }
     let (job, second) = (sim.machines.world.now() - began, weigh_roads(&mut sim, 2));
-    for turn in 0..12 {
+    for _ in 0..12 {
         // No cell runs until some node knows the placement again.
         while sim.machines.layouts.placement().is_none() {
             sim.step();
         }
         // A worker that stands in for another must not live for a whole job either.
-        for worker in sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0].clone().into_iter().filter(|it| !std::env::var_os("TRY_IN_TURN").is_some() || it.0 == turn % 3) {
+        for worker in sim.machines.layouts.placement().unwrap().measures[&BETWEENNESS].replica_nodes[0].clone() {
             sim.machines.world.kill(worker);
             sim.machines.start(worker);
             slow_down(&mut sim, worker);
