@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use roundhouse_cluster_state::leader::{Hindrance, Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Membership, Move, Task};
-use roundhouse_model::{Batch, CellId, Grid, NodeId};
+use roundhouse_model::{Batch, CellId, FormatVersion, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{FileSizes, Finished, Request};
@@ -369,8 +369,9 @@ fn a_checkpoint_waits_for_the_archive_although_a_write_lacks_disk_space() {
 }
 
 /// A crew whose pending checkpoint no node gets, with so much free on each disk.
-fn crew_without_its_checkpoint(free_mib: u64) -> (Crew, Batch) {
+fn crew_without_its_checkpoint(free_mib: u64, format: u8) -> (Crew, Batch) {
     let mut crew = small_crew();
+    crew.bench.commit(Command::Upgrade(FormatVersion(format)));
     crew.slow_keepers.extend([0, 1, 2].map(NodeId));
     crew.free_bytes.values_mut().for_each(|bytes| *bytes = free_mib * MIB);
     crew.bench.save(delete(MATCHING)).unwrap();
@@ -390,7 +391,7 @@ fn watch(crew: &mut Crew, ms: u64) -> (Option<Batch>, Batch) {
 
 #[test]
 fn a_checkpoint_that_fits_nowhere_is_given_up() {
-    let (mut crew, batch) = crew_without_its_checkpoint(36);
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
     assert_eq!(watch(&mut crew, 10_000), (Some(batch), Batch(0)));
     assert_eq!(watch(&mut crew, 20_000), (None, batch));
     let is_put_off = |crew: &Crew| crew.roll.disks.heed(Closing::default()).saving.contains(&MATCHING);
@@ -404,14 +405,58 @@ fn a_checkpoint_that_fits_nowhere_is_given_up() {
 }
 
 #[test]
+fn deletes_after_a_checkpoint_was_given_up_leave_the_cells_their_space() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
+    assert_eq!(watch(&mut crew, 30_000), (None, batch));
+    let mut are_taken_with = |temporary_mib: u64| {
+        crew.files = Some(FileSizes { saved_bytes: 90 * MIB, temporary_bytes: temporary_mib * MIB, latent_bytes: 0 });
+        watch(&mut crew, 1_000);
+        let request = Request { update_count: 5_000, ..delete(MATCHING) };
+        crew.roll.disks.obstacle(&crew.bench.cluster_state, (&request, 50_000), crew.bench.now_ms).is_none()
+    };
+    assert_eq!([1, 30].map(&mut are_taken_with), [true, false]);
+}
+
+#[test]
 fn a_checkpoint_that_is_only_slow_is_not_given_up() {
-    let (mut crew, batch) = crew_without_its_checkpoint(1_000);
+    let (mut crew, batch) = crew_without_its_checkpoint(1_000, 18);
     assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+}
+
+#[test]
+fn a_checkpoint_is_not_given_up_while_a_cell_has_no_stable_one() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
+    crew.empty_handed.extend([0, 1, 2].map(NodeId));
+    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+}
+
+#[test]
+fn a_checkpoint_that_fits_nowhere_is_given_up_only_once_an_upgrade_has_ended() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 17);
+    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+    crew.bench.commit(Command::Upgrade(FormatVersion(18)));
+    assert_eq!(watch(&mut crew, 30_000), (None, batch));
+}
+
+/// See journal/bugs/checkpoint-that-never-fits.md.
+#[test]
+#[should_panic = "it is still pending"]
+fn a_checkpoint_that_fits_nowhere_is_given_up_under_manual_batches_too() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    bench.commit(Command::Upgrade(FormatVersion(18)));
+    bench.save(delete(MATCHING)).unwrap();
+    let batch = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Checkpoint(MATCHING));
+    let pending = |bench: &Bench| bench.cluster_state.placement().measures[&MATCHING].pending;
+    assert_eq!(pending(&bench), Some(batch));
+    bench.commit(Command::GiveUpCheckpoint(MATCHING, batch));
+    assert_eq!(pending(&bench), None, "it is still pending");
 }
 
 #[test]
 fn a_stable_checkpoint_is_not_given_up_by_a_late_entry() {
     let mut crew = small_crew();
+    crew.bench.commit(Command::Upgrade(FormatVersion(18)));
     assert!(stabilizes(&mut crew, 3_000));
     let stable = crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch;
     crew.bench.commit(Command::GiveUpCheckpoint(MATCHING, stable));

@@ -17,7 +17,7 @@ const PATIENCE_MS: u64 = 15_000;
 const REST_MS: u64 = 60_000;
 const REST_MS_MIN: u64 = 10_000;
 /// The rest doubles with each that is given up in a row, so many times at most.
-const REST_DOUBLINGS_MAX: u32 = 3;
+const REST_DOUBLINGS_MAX: u32 = 2;
 
 /// The graphs whose checkpoints lack space, or have been given up since their stable ones.
 #[derive(Clone, Debug, Default)]

@@ -82,6 +82,8 @@ pub(super) struct Room {
     pub free_bytes: i64,
     /// What the other files could.
     pub usable_bytes: i64,
+    /// What they could if the cells are to go on without any checkpoint.
+    pub unsaved_bytes: i64,
     /// Whether they are down to their reserves already.
     pub is_low: bool,
     /// Whether the next checkpoints will probably fit. If not, to order them would only stop the cells.
@@ -125,6 +127,7 @@ impl Survey<'_> {
             settled_bytes: tiers.map(|tier| room(tier, &|peak| peak.growth_bytes(tier) - peak.backlog_bytes)),
             free_bytes: plain(&|peak| difference(space(peak).free_bytes, 0)),
             usable_bytes: plain(&|peak| difference(peak.usable_bytes, 0)),
+            unsaved_bytes: room(Tier::Claims, &|peak| peak.slack_bytes),
             is_low: plain(&|peak| peak.left_bytes(Tier::Inserts, 0)) < 0,
             can_save,
             must_forget_first: can_save && room(Tier::Claims, &|peak| peak.likely_bytes + peak.remembered_bytes) < 0,

@@ -182,6 +182,9 @@ impl DiskWatch {
         }
         // Under manual batches only a client can start a checkpoint of the open batch, and it is promised a whole batch first.
         let can_wait = now_ms < self.checkpointing_until_ms || (room.can_save && !state.is_manual);
+        let is_unsaved = state.placement().measures.get(&request.measure).is_some_and(|it| it.has_given_up(it.given_up));
+        let is_small = request.update_count <= Intake::SMALL_UPDATES_MAX;
+        let unsaved_bytes = if is_small { room.unsaved_bytes.midpoint(room.usable_bytes) } else { room.unsaved_bytes };
         let obstacle = match tier {
             Tier::Inserts => {
                 let first = self.refused.unwrap_or(Refused { since_ms: now_ms, last_ms: now_ms, bytes: own_bytes });
@@ -202,8 +205,10 @@ impl DiskWatch {
             }
             // Something else has filled the disks, and the log's own error will say so.
             _ if room.free_bytes < FULL_BYTES => return None,
-            // No checkpoint comes of waiting, and only deletes can make the next one fit.
-            _ if self.misfits.is_resting(request.measure) && asked_bytes <= room.usable_bytes => return None,
+            // Only deletes can make the next checkpoint fit. But nothing frees what they take until then, so they leave the cells
+            // their slack, or small ones half of that.
+            _ if is_unsaved && asked_bytes <= unsaved_bytes => return None,
+            Tier::Deletes if is_unsaved && !(is_small && may_trickle(state, request, false)) => Obstacle::Disks,
             _ if can_wait && !may_trickle(state, request, room.bytes[Tier::Claims as usize] >= 0) => Obstacle::Disks,
             // What is left is for drops.
             _ if room.usable_bytes < own_bytes as i64 && state.graph(request.measure).log_bytes() > TRICKLE_BYTES => {

@@ -104,35 +104,37 @@ fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than
     });
 }
 
-/// Another program takes the space just as the checkpoint is ordered, so no estimate could have known.
+/// The disks lose their space, and the count of jobs then calls for a checkpoint.
 #[test]
 fn results_and_deletes_go_on_after_a_checkpoint_that_does_not_fit_twice() {
     side_by_side(0..12_u64, |case| {
-        let (node_count, free_kib) = ([3, 3, 1][case as usize % 3], 1_200 + 400 * (case / 3));
+        let (node_count, free_kib) = ([3, 3, 1][case as usize % 3], 1_800 + 200 * (case / 3));
         let matching_grid = Some(Grid::new(1, node_count as u16));
-        let cluster = Cluster { memory_bytes: 256 * MIB, matching_grid, ..Cluster::of_size(node_count) };
-        let mut story = story(&cluster, case, |_| 64 * MIB);
+        let (memory_bytes, checkpoint_every_bytes) = (256 * MIB, Some(32 * MIB));
+        let cluster = Cluster { memory_bytes, matching_grid, checkpoint_every_bytes, ..Cluster::of_size(node_count) };
+        let mut story = story(&cluster, case, |_| 256 * MIB);
         edges(0..60_000, 1).chunks(REQUEST_EDGES as usize).for_each(|request| assert!(story.write(request)));
         story.publish();
-        story.sim.run_for(90 * SECOND);
-        let stable = story.layout().1.stable.batch;
+        // A lone node writes each checkpoint whole, and others their first.
+        story.sim.run_for(if node_count == 1 { 90 * SECOND } else { SECOND });
+        let (layout, stable) = (story.layout().0, story.layout().1.stable.batch);
         let delete_one = |story: &mut Story| assert!(story.write(&[(*story.edges.keys().next().unwrap(), 0)]));
+        for disk in story.sim.machines.nodes().into_iter().map(|node| story.sim.machines.world.disk(node)) {
+            let space = disk.space().expect("it has a size");
+            disk.set_size(space.total_bytes - space.free_bytes + (free_kib << 10));
+        }
         while story.layout().1.pending.is_none() {
             delete_one(&mut story);
             let until = story.sim.machines.world.now() + SECOND / 5;
             story.await_that("time passes", |it| it.layout().1.pending.is_some() || it.sim.machines.world.now() > until);
         }
-        for disk in story.sim.machines.nodes().into_iter().map(|node| story.sim.machines.world.disk(node)) {
-            let taken_bytes = disk.space().expect("it has a size").usable_bytes() - (free_kib << 10);
-            disk.overwrite(&DiskCopy([("foreign".into(), vec![0; taken_bytes as usize])].into()));
-        }
         story.sim.run_for(40 * SECOND);
-        let part = story.layout().1;
-        eprintln!("case {case}: stable {stable} then {:?} pending {:?} given up {}", part.stable.batch, part.pending, part.given_up);
         for _ in 0..3 {
-            assert!(story.write(&Vec::from_iter(story.edges.keys().take(500).map(|&ends| (ends, 0)))));
+            assert!(story.write(&Vec::from_iter(story.edges.keys().take(100).map(|&ends| (ends, 0)))));
             story.publish();
         }
+        assert!(story.layout().1.given_up > stable && story.layout().1.stable.batch == stable, "case {case}");
+        assert!(saved_batches(&mut story, layout).iter().flatten().all(|&batch| batch <= stable.0), "case {case}");
         // A replay passes the job whose checkpoint was given up.
         story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.disk(node).set_size(1 << 30));
         story.sim.machines.nodes().into_iter().for_each(|node| story.restart(node));
@@ -140,7 +142,6 @@ fn results_and_deletes_go_on_after_a_checkpoint_that_does_not_fit_twice() {
         story.await_that("it is saved", |story| story.layout().1.stable.batch > stable);
         delete_one(&mut story);
         story.publish();
-        eprintln!("case {case} is through");
     });
 }
 
@@ -287,8 +288,7 @@ fn a_replaced_checkpoint_goes_as_soon_as_nobody_fetches_it() {
 
 /// Expected to fail: see docs/known-issues.md.
 #[test]
-#[ignore = "the job that fails is repeated for minutes"]
-#[should_panic = "this node has no result of batch"]
+#[should_panic = "the deletes had no result until the disks were enlarged"]
 fn a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted() {
     let mut sim = Simulation::start(&Cluster { memory_bytes: 24 * MIB, ..Cluster::of_size(3) }, 1);
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.disk(node).set_size(4 * MIB));
@@ -297,4 +297,10 @@ fn a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted() {
     assert!(!lattice.chunks(REQUEST_EDGES as usize).all(|request| story.write(request)));
     story.publish();
     story.delete_all();
+    story.sim.run_for(20 * SECOND);
+    let path = format!("graphs/g/betweenness?min_batch={}", story.batch);
+    let was_published = crate::graphs::ask(&mut story.sim, 0, Verb::GET, &path, "").0 == 200;
+    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.disk(node).set_size(1 << 30));
+    story.publish();
+    assert!(was_published, "the deletes had no result until the disks were enlarged");
 }
