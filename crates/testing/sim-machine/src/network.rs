@@ -53,7 +53,17 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn new(rng: Rng) -> Self {
         let (cuts, distances_ms, losses, link_losses, in_flight) = Default::default();
-        Self { weather: Weather::CALM, cuts, distances_ms, losses, link_losses, trace: 0, sent_count: 0, rng, in_flight }
+        Self {
+            weather: Weather::CALM,
+            cuts,
+            distances_ms,
+            losses,
+            link_losses,
+            trace: 0,
+            sent_count: 0,
+            rng,
+            in_flight,
+        }
     }
 
     pub(crate) fn send(&mut self, now_ms: u64, packet: Packet) {

@@ -38,8 +38,10 @@ impl Misfits {
     pub(super) fn reviewed(&self, survey: &Survey, has_room: bool) -> Self {
         let (state, now_ms) = (survey.cluster_state, survey.now_ms);
         let review = |measure| {
-            let (part, mut misfit) = (&state.placement().measures[&measure], self.0.get(&measure).copied().unwrap_or_default());
-            let blocked = state.dispensable_checkpoint(measure).filter(|&batch| survey.fits_once_at_most(measure, batch));
+            let (part, mut misfit) =
+                (&state.placement().measures[&measure], self.0.get(&measure).copied().unwrap_or_default());
+            let blocked =
+                state.dispensable_checkpoint(measure).filter(|&batch| survey.fits_once_at_most(measure, batch));
             misfit.lacking = misfit.lacking.filter(|it| part.pending == Some(it.0)).or(blocked.map(|it| (it, now_ms)));
             if !part.has_given_up(part.given_up) {
                 misfit.given_up = Default::default();
@@ -54,7 +56,8 @@ impl Misfits {
             let has_slack = can_put_checkpoints_off(state) && !state.is_short_of_entries();
             let is_overdue = |(_, since_ms)| since_ms + survey.patience_ms(measure, count) <= now_ms;
             misfit.is_hopeless = has_slack && blocked.is_some() && misfit.lacking.is_some_and(is_overdue);
-            let rest_ms = if has_room { REST_MS_MIN } else { REST_MS << count.saturating_sub(1).min(REST_DOUBLINGS_MAX) };
+            let rest_ms =
+                if has_room { REST_MS_MIN } else { REST_MS << count.saturating_sub(1).min(REST_DOUBLINGS_MAX) };
             // It begins at once, as a close can come before the next review.
             misfit.is_resting = misfit.is_hopeless || (has_slack && count > 0 && now_ms < given_up_ms + rest_ms);
             Some((measure, misfit))
@@ -82,7 +85,8 @@ impl Survey<'_> {
     /// If one does, the pending checkpoint may be all that it has.
     fn fits_once_at_most(&self, measure: LayoutId, batch: Batch) -> bool {
         let keepers = &self.cluster_state.placement().measures[&measure].checkpoint_replicas;
-        let cells = || (0..).zip(keepers).map(|(number, nodes)| (Assignment { measure, task: Task::Keep, number }, nodes));
+        let cells =
+            || (0..).zip(keepers).map(|(number, nodes)| (Assignment { measure, task: Task::Keep, number }, nodes));
         let is_blocked = |(cell, nodes): (Assignment, &Vec<NodeId>)| {
             nodes.iter().filter(|&&node| !self.cannot_fetch(node, cell, batch)).count() < nodes.len().min(2)
         };

@@ -182,7 +182,8 @@ impl DiskWatch {
         }
         // Under manual batches only a client can start a checkpoint of the open batch, and it is promised a whole batch first.
         let can_wait = now_ms < self.checkpointing_until_ms || (room.can_save && !state.is_manual);
-        let is_unsaved = state.placement().measures.get(&request.measure).is_some_and(|it| it.has_given_up(it.given_up));
+        let is_unsaved =
+            state.placement().measures.get(&request.measure).is_some_and(|it| it.has_given_up(it.given_up));
         let is_small = request.update_count <= Intake::SMALL_UPDATES_MAX;
         let unsaved_bytes = if is_small { room.unsaved_bytes.midpoint(room.usable_bytes) } else { room.unsaved_bytes };
         let obstacle = match tier {

@@ -106,7 +106,7 @@ fn a_cluster_drains_itself_although_capacities_make_a_checkpoint_far_larger_than
 
 /// The disks lose their space, and the count of jobs then calls for a checkpoint.
 #[test]
-fn results_and_deletes_go_on_after_a_checkpoint_that_does_not_fit_twice() {
+fn a_checkpoint_that_does_not_fit_twice_leaves_the_disks_and_a_later_one_is_saved() {
     side_by_side(0..12_u64, |case| {
         let (node_count, free_kib) = ([3, 3, 1][case as usize % 3], 1_800 + 200 * (case / 3));
         let matching_grid = Some(Grid::new(1, node_count as u16));
@@ -126,7 +126,8 @@ fn results_and_deletes_go_on_after_a_checkpoint_that_does_not_fit_twice() {
         while story.layout().1.pending.is_none() {
             delete_one(&mut story);
             let until = story.sim.machines.world.now() + SECOND / 5;
-            story.await_that("time passes", |it| it.layout().1.pending.is_some() || it.sim.machines.world.now() > until);
+            story
+                .await_that("time passes", |it| it.layout().1.pending.is_some() || it.sim.machines.world.now() > until);
         }
         story.sim.run_for(40 * SECOND);
         for _ in 0..3 {
