@@ -37,6 +37,8 @@ struct Story {
     last_receipt: Option<Receipt>,
     /// A graph goes on from a checkpoint whether or not that fits, so too much room may be given out from then on.
     has_adopted: bool,
+    /// Whether checkpoints are given up too.
+    gives_up: bool,
     wall_ms: Option<u64>,
 }
 
@@ -59,6 +61,7 @@ impl Story {
             fingerprints: BTreeMap::new(),
             last_receipt: None,
             has_adopted: false,
+            gives_up: false,
             wall_ms: None,
         }
     }
@@ -212,7 +215,9 @@ impl Story {
                 let saved = cluster_state.checkpoint_positions(measure, job.batch);
                 let has_positions = saved.is_some();
                 assert!(job.checkpoint.zip(saved).is_none_or(|(order, saved)| order.fingerprint == saved.fingerprint));
-                assert!(has_positions || !(is_pending || job.checkpoint.is_some()), "a checkpoint could never be made");
+                let is_ordered =
+                    job.checkpoint.is_some() && !cluster_state.placement().measures[&measure].has_given_up(job.batch);
+                assert!(has_positions || !(is_pending || is_ordered), "a checkpoint could never be made");
                 let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
                 if cluster_state.standing(&report) == Standing::Next {
                     return Some(report);
@@ -276,6 +281,9 @@ impl Story {
                 early: Vec::from_iter((count == 3).then_some(measure)),
             })),
             32..56 => self.next_report(measure).map(Command::Publish),
+            56..60 if self.gives_up => {
+                Some(Command::GiveUpCheckpoint(measure, self.cluster_state().placement().measures[&measure].pending?))
+            }
             56..64 => Some(Command::Stabilize(measure, self.cluster_state().placement().measures[&measure].pending?)),
             64..70 => self.migration_plan(measure),
             70..73 => self.cluster_state().remedies([Obstacle::Past, Obstacle::Reservations][count % 2]).pop(),
@@ -461,6 +469,29 @@ fn no_forced_recovery_from_whatever_checkpoints_are_left_breaks_the_cluster_stat
         story.settle(seed);
     }
     assert!(adopted_count > 200, "only {adopted_count} checkpoints were adopted");
+}
+
+/// Workers remove its files on a placement of any age.
+#[test]
+fn no_order_of_entries_orders_a_checkpoint_again_that_was_given_up() {
+    let mut given_up = std::collections::BTreeSet::new();
+    for seed in 0..60 {
+        let mut story = Story { gives_up: true, ..Story::new(seed) };
+        story.commit(Command::Upgrade(FormatVersion::NEWEST));
+        for step in 1..600 {
+            story.step();
+            for (&id, part) in &story.cluster_state().placement().measures {
+                assert!(part.pending.is_none_or(|batch| batch > part.given_up), "seed {seed}: {part:?}");
+                given_up.extend(part.has_given_up(part.given_up).then_some((seed, id, part.given_up)));
+            }
+            if step % 200 == 0 {
+                story.recover();
+            }
+        }
+        story.gives_up = false;
+        story.settle(seed);
+    }
+    assert!(given_up.len() > 50, "only {} were given up", given_up.len());
 }
 
 #[test]

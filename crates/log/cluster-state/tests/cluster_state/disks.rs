@@ -430,12 +430,15 @@ fn a_checkpoint_is_not_given_up_while_a_cell_has_no_stable_one() {
     assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
 }
 
+/// See journal/bugs/handover-fills-short-disks.md.
 #[test]
-fn a_checkpoint_that_fits_nowhere_is_given_up_only_once_an_upgrade_has_ended() {
+#[should_panic = "it was pending until the upgrade ended"]
+fn a_checkpoint_that_fits_nowhere_is_given_up_during_an_upgrade_too() {
     let (mut crew, batch) = crew_without_its_checkpoint(36, 17);
-    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+    let (pending, _) = watch(&mut crew, 120_000);
     crew.bench.commit(Command::Upgrade(FormatVersion(18)));
     assert_eq!(watch(&mut crew, 30_000), (None, batch));
+    assert_eq!(pending, None, "it was pending until the upgrade ended");
 }
 
 /// See journal/bugs/checkpoint-that-never-fits.md.
