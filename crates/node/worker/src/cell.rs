@@ -261,7 +261,7 @@ impl RunningCell<'_> {
     ) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { crew } else { Crew::Background }, self.state.clone());
-        let stepping = (is_urgent || std::env::var_os("TRY_METER").is_some()).then(|| self.shared.starvation.begin_step());
+        let stepping = is_urgent.then(|| self.shared.starvation.begin_step());
         let stopwatch = self.stopwatch.clone();
         let contained = move || {
             let mut state = state.lock();

@@ -284,7 +284,7 @@ impl ClusterState {
     pub(crate) fn dispensable_checkpoint(&self, measure: LayoutId) -> Option<Batch> {
         let placement = self.placement();
         let is_plain = self.format() >= GIVES_UP_CHECKPOINTS
-            && (!self.is_manual || std::env::var_os("TRY_MANUAL").is_some())
+            && !self.is_manual
             && self.is_graph(measure)
             && placement.migration_to(measure).is_none()
             && placement.due_conversion(measure).is_none();

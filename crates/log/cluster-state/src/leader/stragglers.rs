@@ -339,7 +339,7 @@ impl Survey<'_> {
                 self.cluster_state.placement().measures[&assignment.measure].replica_nodes.iter().flatten();
             let (sound, others): (BTreeSet<_>, BTreeSet<NodeId>) =
                 replica_nodes.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
-            (layout_state.policy.every_batch || std::env::var_os("TRY_METER").is_some())
+            layout_state.policy.every_batch
                 && running_ms.max(self.cluster_state.graph(assignment.measure).typical(|timing| timing.ran_ms))
                     >= if level(node) == Some(Starvation::Lossy) { LOSSY_JOB_MS } else { SLOW_JOB_MS }
                 && self.muster(assignment).0.iter().all(|&doing| doing == node)

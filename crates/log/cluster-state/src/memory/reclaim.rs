@@ -139,8 +139,7 @@ impl ClusterState {
     fn late_positions(&self, measure: LayoutId) -> Option<Positions> {
         let is_of_use = self.is_graph(measure)
             && (self.can_free_room(measure) || self.can_free_disks(measure))
-            && self.newest(measure) > self.stable(measure)
-            && (self.newest(measure) > self.placement().measures[&measure].given_up || !std::env::var_os("TRY_GUARD").is_some());
+            && self.newest(measure) > self.stable(measure);
         // An older release may have left files under the name of a job that it has closed.
         let is_converted =
             self.placement().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));

@@ -125,21 +125,6 @@ fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes(
 }
 
 #[test]
-fn try_manual() {
-    let mut bench = bench();
-    bench.commit(Command::Upgrade(roundhouse_model::FormatVersion::NEWEST));
-    bench.save(insert(MATCHING, 900)).unwrap();
-    bench.run(false, [900, 0]);
-    bench.save(delete(MATCHING)).unwrap();
-    let batch = bench.run(false, [100, 0]);
-    wait(&mut bench, insert(BETWEENNESS, 500), Obstacle::Past);
-    bench.commit(Command::GiveUpCheckpoint(MATCHING, batch));
-    bench.pass_ms(600_000);
-    let (status, remedies) = (bench.status(insert(BETWEENNESS, 500)), bench.cluster_state.remedies(Obstacle::Past));
-    eprintln!("TRY {status} {remedies:?}");
-}
-
-#[test]
 fn a_cluster_that_closes_its_own_batches_needs_neither() {
     let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(1) });
     bench.save(insert(MATCHING, 900)).unwrap();
