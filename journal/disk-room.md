@@ -59,7 +59,7 @@ It adds half the memory for each replica's temporary files, and 1 GiB. That is a
 
 ## What is left
 
-- If the estimates fail, or another program takes the space, a move waits until there is some, and so does a pending checkpoint that [does not fit twice](bugs/checkpoint-that-never-fits.md). Deletes then get 429, and only a drop with a purge frees anything.
+- If the estimates fail, or another program takes the space, a move waits until there is some. Deletes then get 429, and only a drop with a purge frees anything. A pending checkpoint that [does not fit twice](bugs/checkpoint-that-never-fits.md) is given up, unless batches are manual.
 - A job of betweenness is [charged only](bugs/betweenness-scratch-is-not-charged.md) what the node's temporary files take at that moment.
 - Nodes that share a disk under different hosts, as in containers, are not added up.
 - Until all nodes run format 18 the leader has no sizes, and goes by the log and the reserve.

@@ -17,5 +17,6 @@
 
 The second is probably [the scores of old results](old-scores-outgrow-temporary-files.md), which grow with the number of jobs and not with the edges. A fix would have to count both.
 
-**Test.** `a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted`, in the simulation, is expected to fail. It is slow, and so ignored.
+**Test.** `a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted`, in the simulation, is expected to fail. It checks that the result comes once the disks are enlarged, so space is the cause.
+It was ignored at first, and did not fail when it was run, as it never asked for the deletes' result.
 On disks of 4 to 12 MiB the load gets 507 at 10,000 to 28,000 edges and is published on one cell, but the deletes then have no result. On 24 MiB they have. So it takes no move.

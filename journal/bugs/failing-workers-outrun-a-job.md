@@ -9,7 +9,8 @@
 **Cause.** A checkpoint is made only between two jobs. A cell that is lost begins its job again.
 
 **Fix.** None. A job is an `async` function whose state lies in its stack and in temporary files without names. Saving within it needs a format for each of its stages, and checkpoints that are not at the end of a batch.
-That was not tried. [A long job waits for the last one's checkpoint](../betweenness-disk.md#nodes-that-fail-more-often-than-jobs-end), so a cell has one job to repeat and not two.
+That was not tried. Two replicas of each cell were, in the simulation. There was no result in six jobs' time, neither when both were restarted every half job, nor when one of three nodes was in turn.
+They also take twice the memory and CPU, so they were taken out again. [A long job waits for the last one's checkpoint](../betweenness-disk.md#nodes-that-fail-more-often-than-jobs-end), so a cell has one job to repeat and not two.
 
 **Cost.** None.
 

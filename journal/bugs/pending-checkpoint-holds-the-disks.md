@@ -20,6 +20,6 @@ A cell that has failed on a short disk gets no copy on another such disk.
 The first try lacked the restart, and stuck in one run of four. The second went by the cells' present size, which is nothing after the delete, and still gave a cell to a disk with a little more space. It stuck in one run of five.
 A better estimate was rejected on paper: the checkpoint may be ordered with the very job that makes the pairs, before any heartbeat can tell of them.
 
-**Cost.** On short disks a checkpoint is more often on only two nodes for a moment, and a cell may be replayed once for it. A cell stays on a failing disk if that and all others have less free than its checkpoint takes. No format changes. One that does not even fit twice [still waits](checkpoint-that-never-fits.md).
+**Cost.** On short disks a checkpoint is more often on only two nodes for a moment, and a cell may be replayed once for it. A cell stays on a failing disk if that and all others have less free than its checkpoint takes. No format changes. One that does not even fit twice [is given up](checkpoint-that-never-fits.md).
 
 **Test.** `a_pending_checkpoint_waits_for_its_third_copies_only_while_they_have_space` and `a_cell_that_fails_for_space_gets_no_copy_on_another_short_disk` in the cluster state. The workers' part has no test of its own: in the simulation, with 300,000 and 600,000 edges, no size of disk was found that sticks only without it.

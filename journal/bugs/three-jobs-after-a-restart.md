@@ -14,6 +14,7 @@ The wait still ends 135 s after the result, and a node that keeps restarting doe
 
 **Cost.** After such a replay, or a change of leader, the next job may wait up to 15 s for the checkpoint. It took about 2 s here.
 Two jobs in a row are still needed, so the run can still miss its 90 s on a machine so busy that each takes over 45 s. It did in the dev profile at a load of 160 to 190, with jobs of 65 s.
+No placement can mend that, as all nodes are killed: [two replicas](failing-workers-outrun-a-job.md) lose the job together.
 
 **Test.** `it_waits_on_while_the_last_job_is_done_again` and the one after it in `log/cluster-state/tests/cluster_state/pace.rs`.
 The run itself was made twice since, both in the dev profile on three cores of a busy machine. The first failed, as said above. The second passed, and its slowest healing took 60 s.

@@ -216,7 +216,7 @@ impl Story {
                 let has_positions = saved.is_some();
                 assert!(job.checkpoint.zip(saved).is_none_or(|(order, saved)| order.fingerprint == saved.fingerprint));
                 let is_ordered =
-                    job.checkpoint.is_some() && !cluster_state.placement().measures[&measure].has_given_up(job.batch);
+                    job.checkpoint.is_some() && job.batch > cluster_state.placement().measures[&measure].given_up;
                 assert!(has_positions || !(is_pending || is_ordered), "a checkpoint could never be made");
                 let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
                 if cluster_state.standing(&report) == Standing::Next {
