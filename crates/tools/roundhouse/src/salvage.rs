@@ -44,6 +44,7 @@ impl Salvage {
             || self.dirs.iter().flat_map(|dir| [dir.clone(), dir.join("..")]).map(|dir| local::config_path(&dir));
         let path = self.config.clone().or_else(|| usual().find(|path| path.exists())).context("give --config")?;
         let (plan, mut disks) = (Plan::new(&config::read(&path)?)?, Vec::new());
+        let mut members = Vec::new();
         for dir in &self.dirs {
             for path in data_folders(dir).with_context(|| format!("cannot use {}", dir.display()))? {
                 let name = path.display().to_string();
@@ -53,9 +54,12 @@ impl Salvage {
                     "{name} is of another cluster than the configuration, or its founding settings have changed"
                 );
                 crate::node::owners::check(&path, plan.cluster().copy).with_context(|| format!("cannot use {name}"))?;
-                disks.push(StoppedDisk { name, node: folder.identity.map(|it| it.node), disk: Arc::new(folder) });
+                let node = folder.identity.map(|it| it.node);
+                members.extend(plan.cluster().present().any(|it| Some(it.id) == node).then_some(path));
+                disks.push(StoppedDisk { name, node, disk: Arc::new(folder) });
             }
         }
+        crate::node::owners::check_unlisted(&members)?;
         let salvage = if self.quarantine {
             roundhouse_backup::Salvage::of_quarantines(&disks, self.history)?
         } else {

@@ -16,6 +16,7 @@ use super::inspect::read_record;
 use super::record::Owner;
 use super::{Point, files};
 use crate::messages::Sighting;
+use crate::recovery::rule::generation_of;
 use crate::store::Store;
 use crate::types::{EntryId, Members, ORIGIN, Payload, Term, encode};
 use crate::witness;
@@ -75,6 +76,37 @@ impl StoredLog {
             Ok((id, crc32fast::hash(&encode(&(previous, entry)))))
         };
         self.links.iter().map(checksum).collect()
+    }
+
+    /// Whether it and the `other` have different entries in a place where both know theirs to be committed, with no forced
+    /// recovery between them. That needs no timelines. `committed_before` gives the entry that a command names as committed.
+    pub fn contradicts<C: DeserializeOwned>(&self, other: &Self, committed_before: fn(C) -> u64) -> io::Result<bool> {
+        let course = |log: &Self| Some((log.history?, generation_of(log.links.last().filter(|_| log.is_intact)?.0)));
+        if course(self).is_none() || course(self) != course(other) {
+            return Ok(false);
+        }
+        let (own, others) = (self.committed(committed_before)?, other.committed(committed_before)?);
+        Ok(own.iter().any(|(index, checksum)| others.get(index).is_some_and(|it| it != checksum)))
+    }
+
+    /// The checksums of the entries after its cut that it proves to be committed, by their indices.
+    fn committed<C: DeserializeOwned>(&self, committed_before: fn(C) -> u64) -> io::Result<BTreeMap<u64, u32>> {
+        let (cut, mut proved) = (self.cut.as_ref().map_or(0, |(id, _)| id.index), 0);
+        for (id, _) in self.links.iter().rev() {
+            if let Some(command) = self.command(id.index)? {
+                proved = committed_before(command);
+                break;
+            }
+        }
+        let checksums = self.checksums()?.into_iter().map(|(id, checksum)| (id.index, checksum));
+        Ok(checksums.filter(|&(index, _)| cut < index && index <= proved).collect())
+    }
+
+    fn command<C: DeserializeOwned>(&self, index: u64) -> io::Result<Option<C>> {
+        match read_record(&*self.disk, &self.store, index)?.entry.payload {
+            Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(io::Error::other),
+            _ => Ok(None),
+        }
     }
 
     /// The state at its cut, if it has one.
@@ -155,10 +187,6 @@ impl JoinedLog {
 
     /// The command in the entry `index`, unless that is one of Raft's own.
     pub fn command<C: DeserializeOwned>(&self, index: u64) -> io::Result<Option<C>> {
-        let log = &self.logs[self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?.1];
-        match read_record(&*log.disk, &log.store, index)?.entry.payload {
-            Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(io::Error::other),
-            _ => Ok(None),
-        }
+        self.logs[self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?.1].command(index)
     }
 }

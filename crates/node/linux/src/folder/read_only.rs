@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use roundhouse_environment::{File, ReadOnly, quarantine};
+use roundhouse_model::FormatVersion;
 use rustix::fs::FlockOperation;
 
 use super::file::OpenFile;
@@ -21,6 +22,8 @@ pub struct ReadOnlyFolder {
     _lock: fs::File,
     /// Whose it is, if it still says.
     pub identity: Option<Identity>,
+    /// The oldest format that a program must know to start on it, if it still says.
+    pub format: Option<FormatVersion>,
 }
 
 impl ReadOnlyFolder {
@@ -32,8 +35,8 @@ impl ReadOnlyFolder {
     /// Opens the folder at `root`, which may be on a read-only mount.
     pub fn open(root: &Path) -> Result<Self, FolderError> {
         let _lock = lock(root, FlockOperation::NonBlockingLockShared)?;
-        let identity = read_identity(&root.join("identity"))?.map(|(_, identity)| identity);
-        Ok(Self { root: root.to_owned(), janitor: Janitor::new(Share { node_count: 1 }), _lock, identity })
+        let (format, identity) = read_identity(&root.join("identity"))?.unzip();
+        Ok(Self { root: root.to_owned(), janitor: Janitor::new(Share { node_count: 1 }), _lock, identity, format })
     }
 }
 

@@ -32,6 +32,14 @@ pub struct StoppedDisk {
     pub disk: Arc<dyn Disk>,
 }
 
+impl StoppedDisk {
+    /// Whether its log and the `other`'s surely have gone different ways. One that cannot be read says nothing.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let compare = |(own, other): (StoredLog, _)| own.contradicts(&other, |it: Entry| it.stamp.committed).ok();
+        open_log(self).ok().and_then(|own| Some((own, open_log(other).ok()?))).and_then(compare) == Some(true)
+    }
+}
+
 /// What some disks have of one cluster.
 pub struct Salvage {
     history: u64,

@@ -100,6 +100,8 @@ impl Up {
         let plan = if is_new { self.new_plan(dir)? } else { self.stored_plan(dir)? };
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
+        let folders = Vec::from_iter(plan.cluster().present().map(|node| crate::node::data_dir(dir, node.id)));
+        crate::node::owners::admit(&folders, plan.cluster().copy)?;
 
         let mut running = processes::find(&super::config_path(dir))?;
         running.retain(|process| !process.is_doomed());

@@ -3,17 +3,24 @@
 //! The two share a past, so their logs and checkpoints carry the same marks. Once either has run they differ under the same
 //! indices and batches, and the longer log would overrule the other. So a folder lists the clusters that it is sound for, each by
 //! the `copy` of its configuration: both when it has just been copied, and from its next start only the one that started it.
+//!
+//! Folders from before release 0.3.0 have no list, and are [held against the others](check_unlisted).
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use roundhouse_backup::StoppedDisk;
 use roundhouse_environment::Disk;
-use roundhouse_model::mix;
+use roundhouse_linux::ReadOnlyFolder;
+use roundhouse_model::{FormatVersion, mix};
 
 use crate::local::write_json;
 
 const NAME: &str = "owners";
+/// Every program that knows this format writes the list. So a folder in such a format that lacks it has only lost it.
+const LISTED_FROM: FormatVersion = FormatVersion(16);
 
 type Owner = Option<u64>;
 
@@ -45,6 +52,51 @@ pub fn check(folder: &Path, owner: Owner) -> Result<()> {
         "it belongs to a copy of this cluster, or to its original, and the two have gone separate ways. Put this cluster's own \
          folder back, or take this one away"
     );
+    Ok(())
+}
+
+/// Fails if one of a cluster's `folders` has no list, and the others show that it may be from a copy. Returns those without a list.
+///
+/// They show that by their logs, or because most of them have run under a later release than it has.
+pub fn check_unlisted(folders: &[PathBuf]) -> Result<Vec<&Path>> {
+    let is_listed = |folder: &&PathBuf| path(folder).try_exists().unwrap_or(true);
+    let (listed_count, mut unlisted) = (folders.iter().filter(is_listed).count(), Vec::new());
+    let as_disk = |folder: &Path, opened: ReadOnlyFolder| StoppedDisk {
+        name: folder.display().to_string(),
+        node: opened.identity.map(|it| it.node),
+        disk: Arc::new(opened),
+    };
+    for folder in folders.iter().filter(|it| !is_listed(it) && ReadOnlyFolder::is_at(it)) {
+        // One that is locked has its node, which has made its own check.
+        let Ok(opened) = ReadOnlyFolder::open(folder) else { continue };
+        let is_outrun = opened.format.is_some_and(|it| it < LISTED_FROM) && 2 * listed_count > folders.len();
+        let own = as_disk(folder, opened);
+        let mut others = folders.iter().filter_map(|it| Some(as_disk(it, ReadOnlyFolder::open(it).ok()?)));
+        let sign = match others.find(|other| other.name != own.name && own.contradicts(other)) {
+            Some(other) => format!("its log and that in {} have gone separate ways, so one of the two", other.name),
+            None if is_outrun => "it last ran under a release before 0.3.0, unlike most others, so it".to_owned(),
+            None => {
+                unlisted.push(folder.as_path());
+                continue;
+            }
+        };
+        bail!(
+            "cannot use {}: {sign} may belong to a copy of this cluster, or to its original. Put this cluster's own folder \
+             back, or take the stranger away. To use this one all the same, create the empty file {}",
+            own.name,
+            path(folder).display()
+        );
+    }
+    Ok(unlisted)
+}
+
+/// Does that check before a start, and gives the old ones among the `folders` a list, as some of their nodes may fail to start.
+pub fn admit(folders: &[PathBuf], owner: Owner) -> Result<()> {
+    for folder in check_unlisted(folders)? {
+        if ReadOnlyFolder::open(folder).is_ok_and(|it| it.format.is_some_and(|format| format < LISTED_FROM)) {
+            let _or_its_node_says_why = write(folder, &[owner]);
+        }
+    }
     Ok(())
 }
 

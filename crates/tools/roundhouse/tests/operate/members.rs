@@ -272,29 +272,65 @@ async fn a_new_log_node_inherits_the_memory_and_may_be_corrected_in_the_file() {
 
 #[tokio::test]
 async fn the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage() {
-    give_the_original_a_folder_of_its_copy(false).await;
+    give_the_original_a_folder_of_its_copy(Mix::Listed).await;
+}
+
+#[tokio::test]
+async fn the_folder_of_a_copy_is_refused_by_its_log_although_none_lists_its_owners() {
+    give_the_original_a_folder_of_its_copy(Mix::BothHaveRun).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_last_ran_under_0_2_0_unlike_the_others() {
+    give_the_original_a_folder_of_its_copy(Mix::OneIsOld).await;
 }
 
 /// Expected to fail: see docs/known-issues.md.
 #[tokio::test]
 #[should_panic = "the copy's folder is not refused"]
-async fn the_folder_of_a_copy_is_refused_although_it_lists_no_owners() {
-    give_the_original_a_folder_of_its_copy(true).await;
+async fn so_is_one_whose_log_contradicts_no_other_although_all_last_ran_under_0_2_0() {
+    give_the_original_a_folder_of_its_copy(Mix::AllAreOld).await;
 }
 
-async fn give_the_original_a_folder_of_its_copy(is_of_0_2_0: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Mix {
+    Listed,
+    BothHaveRun,
+    OneIsOld,
+    AllAreOld,
+}
+
+/// Leaves a folder as release 0.2.0 would, but for the contents of its files.
+fn make_old(folder: &std::path::Path) {
+    fs::remove_file(folder.join("files/owners")).unwrap();
+    let line = fs::read_to_string(folder.join("identity")).unwrap();
+    let facts =
+        format!("roundhouse format 15 {}", &line[line.find("cluster").unwrap()..line.find(" checksum").unwrap()]);
+    fs::write(folder.join("identity"), format!("{facts} checksum {:08x}\n", crc32fast::hash(facts.as_bytes())))
+        .unwrap();
+}
+
+async fn give_the_original_a_folder_of_its_copy(mix: Mix) {
     let (dir, copy) = (Dir::new(), Dir::new());
     let copy_into = |from: std::path::PathBuf, to: &Dir| {
         assert!(Command::new("cp").arg("-a").arg(from).arg(to.0.path()).status().unwrap().success());
     };
+    let folder = |id: u32| dir.0.path().join(format!("node-{id}"));
     assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
     succeeds(&dir, "down");
     copy_into(dir.0.path().join("."), &copy);
     assert_eq!(insert(&up(&copy), 2).await, 2);
     succeeds(&copy, "down");
+    if mix == Mix::BothHaveRun {
+        assert_eq!(insert(&up(&dir), 3).await, 2);
+        succeeds(&dir, "down");
+    }
+    fs::remove_dir_all(folder(1)).unwrap();
     copy_into(copy.0.path().join("node-1"), &dir);
-    if is_of_0_2_0 {
-        fs::remove_file(dir.0.path().join("node-1/files/owners")).unwrap();
+    match mix {
+        Mix::Listed => {}
+        Mix::OneIsOld => make_old(&folder(1)),
+        Mix::BothHaveRun | Mix::AllAreOld => (0..3).for_each(|id| make_old(&folder(id))),
     }
     for words in ["up".to_owned(), format!("salvage {}", copy.0.path().join("backup").display())] {
         let output = dir.run(&words);
@@ -303,8 +339,23 @@ async fn give_the_original_a_folder_of_its_copy(is_of_0_2_0: bool) {
             "the copy's folder is not refused: {output:?}"
         );
     }
-    fs::remove_dir_all(dir.0.path().join("node-1")).unwrap();
+    fs::remove_dir_all(folder(1)).unwrap();
     assert_eq!(insert(&up(&dir), 3).await, 2);
+}
+
+#[tokio::test]
+async fn a_folder_that_has_lost_its_list_of_owners_or_is_vouched_for_is_used() {
+    let dir = Dir::new();
+    let list = dir.0.path().join("node-1/files/owners");
+    assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
+    succeeds(&dir, "down");
+    fs::remove_file(&list).unwrap();
+    assert_eq!(insert(&up(&dir), 2).await, 2);
+    succeeds(&dir, "down");
+    make_old(&dir.0.path().join("node-1"));
+    assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
+    fs::write(&list, "").unwrap();
+    assert_eq!(insert(&up(&dir), 3).await, 3);
 }
 
 #[test]
