@@ -11,16 +11,18 @@
 **Fix.** Each data folder lists the clusters that it is sound for. Copying adds the copy, and a start strikes out all others. A node and a salvage
 refuse a folder that does not list their cluster. Putting `copy` into the fingerprint would have made every copy refuse its own files.
 
-**Cost.** One small file. Folders that last ran under 0.2.0 have no list, and single files that are carried over are not noticed.
+**Folders without a list.** Those last ran under 0.2.0 or earlier. `up` and `salvage` see all folders, so they now hold each such one against the others, and refuse it in two cases.
 
-| to notice those of 0.2.0 | why not |
-|---|---|
-| set a folder without a list aside if most others have one | the last node of every rolling upgrade from 0.2.0 is just that, and would lose its log and checkpoints |
-| do so only once the others have left format 15 | the copy's log wins while there is no leader, and the logs' reports have no format. It also passes once it has been started, as that writes its list |
+- Its log and another have different entries in a place that both prove committed, in one generation.
+- Most others have a list, and its format is older than 16. A later one has only lost its list, and is used.
 
-By reading, [timelines](../timelines.md) now have such a log outvoted once the original has run under 0.4.0 or later. What is left is a mix of folders that all last ran under 0.2.0. None of those has a list, so neither rule above would apply.
-Their logs could be compared by the checksums of their entries, as far as they overlap. That has not been tried.
+The second rule was first rejected, as the last node of a rolling upgrade from 0.2.0 looks the same. That upgrade now stops all nodes, and `up` gives all folders their lists before it starts any.
+A node does not make the check itself, as the last of several to start would then fail it. Only `up` makes copies. An empty file `owners` overrules both rules.
 
-**Test.** `the_folder_of_a_copy_that_has_run_is_refused_by_the_original_and_by_its_salvage` in `crates/tools/roundhouse/tests/operate/members.rs`.
+**Cost.** One small file, and the first `up` after 0.2.0 reads each log a few times more.
 
-The test `the_folder_of_a_copy_is_refused_although_it_lists_no_owners` shows what remains of this among [the known issues](../../docs/known-issues.md).
+**What is left.** A mix of folders that all last ran under 0.2.0, whose logs do not contradict each other: the original has not run since it was copied, the logs are cut past each other, or the stranger has no log.
+The comparison was run on the first case, and finds nothing. Nothing can: the same bytes are left by one cluster whose other disks are old copies. Single files that are carried over are not noticed either.
+
+**Tests.** `the_folder_of_a_copy_…` and the three after them in `crates/tools/roundhouse/tests/operate/members.rs`. `so_is_one_whose_log_contradicts_no_other_…` is expected to fail.
+They imitate 0.2.0 by the list and the format, with today's logs. The fixtures of 0.1.0 and 0.2.0 show that sound folders pass.
