@@ -405,6 +405,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [large-roads-are-ranked-half-as-often](large-roads-are-ranked-half-as-often.md) | A large road network was ranked half as often as by 0.3.0 |
 | [long-what-if-loses-its-names](long-what-if-loses-its-names.md) | A long what-if on text ids ended in 410 |
 | [small-demand-ignores-the-memory](small-demand-ignores-the-memory.md) | Demand took minutes on nodes with many times the promised memory |
+| [hung-computing-keeps-betweenness](hung-computing-keeps-betweenness.md) | Betweenness has no result while a worker's computing hangs and its heartbeats go on. **Open** |
 
 | the gateway and keys | |
 |---|---|
@@ -622,7 +623,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [old-process-and-an-emptied-disk](old-process-and-an-emptied-disk.md) | With four voters, one emptied disk lets a node's old process back in. **Open** |
 | [removed-twice-loses-all](removed-twice-loses-all.md) | A lone node whose folder was removed twice stopped, and so lost everything |
 | [betweenness-scratch-is-not-charged](betweenness-scratch-is-not-charged.md) | The files of a job of betweenness are not counted when its graph moves or grows. **Open** |
-| [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fits on no two nodes keeps its space until the disks get more. **Open** |
+| [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fitted on no two nodes kept its space for good; it still does under manual batches. **Open** |
 | [move-beside-a-pending-checkpoint](move-beside-a-pending-checkpoint.md) | A move that began beside a pending checkpoint filled short disks |
 | [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts got 507 while the nodes had yet to drop the last checkpoint |
 | [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
@@ -636,8 +637,9 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [export-of-another-history-is-removed](export-of-another-history-is-removed.md) | A worker removed a saved export of another history |
 | [four-voters-fear-two-disks](four-voters-fear-two-disks.md) | Four voters that had been six could not restart without one |
 | [capacities-fill-the-disks](capacities-fill-the-disks.md) | Inserts left no space for the pairs that a large capacity adds, so the cells failed amid the deletes |
-| [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues pile cells onto disks that have space for one each. **Open** |
+| [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues piled cells onto short disks for good; results can still stop until the last node is upgraded. **Open** |
 | [passing-507-in-a-manual-batch](passing-507-in-a-manual-batch.md) | The charge for unsaved updates gave 507 where only a close could bring a checkpoint; it still can within one batch. **Open** |
+| [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
 
 | moves, growth and room | |
 |---|---|

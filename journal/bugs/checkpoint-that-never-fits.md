@@ -18,7 +18,7 @@ Nothing but a forced recovery gave up a pending checkpoint.
 - Deletes go on while they leave as much as the temporary files take, and small ones while they leave half of that.
 
 **A wrong guess.** We first let deletes in for as long as they fitted, as only they make the next checkpoint smaller. With 38 MiB free, all 600,000 edges were deleted and inserts came back after 200 s, in two runs.
-With 25 MiB free the cells failed for good after 200,000 deletes, in both runs. So the cells now come first, and such a graph gets only a third or less of its edges deleted before bulk deletes get 429.
+With 25 MiB free the cells failed for good after 200,000 deletes, in both runs. So the cells now come first, and in ten runs bulk deletes got 429 before half of the edges had gone.
 
 **Cost.** Each further try can stop results for about 20 s. Writes can wait for the rest to end after the disks have been enlarged a little: up to 49 s in ten runs. The entry and the placement's field are new in format 18.
 

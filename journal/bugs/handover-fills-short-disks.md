@@ -35,11 +35,11 @@ So they were taken out again: they cost a wait of 15 s for a lost node on short 
 
 We upgraded three nodes with 600,000 lone edges, whose checkpoints took 19 MiB a cell. Half of the runs had 42 MiB free, and half 57.
 
-| program | runs that had results at the end |
+| program | runs that had results after the upgrade |
 |---|--:|
 | before | 0 of 8 |
 | the placement's rules alone | 1 of 4 |
-| both | 25 of 25 |
+| both | 29 of 29 |
 
 The last ten of those had the final rule for deletes. They went on to bulk deletes, larger disks and a crash of all nodes, and ended with the right digest. Giving up alone was not run.
 

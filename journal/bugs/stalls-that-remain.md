@@ -38,7 +38,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 |---|---|---|
 | Under the auction, a matching of up to a few hundred thousand edges is solved whole when one batch nearly doubles it or, with costs, changes a quarter of it. That can hold results up for a second, or 4 s where nodes share cores. | Give each node a core. | None. [What is left](whole-solves-stall-a-stream.md) |
 | `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | `the_open_edges_of_a_hub_are_read_…`. [Why](../ticks.md) |
-| Betweenness has no new result while its workers fail more often than one job takes. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
+| Betweenness has no new result while its workers fail more often than one job takes, and a restart of all nodes costs it two jobs. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
 | Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes took 200, and 600 on nodes of 28 MiB, and [now takes about a third](shrinking-fleet-takes-hundreds-of-rounds.md). The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
 
 ## Memory

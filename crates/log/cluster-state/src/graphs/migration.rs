@@ -205,7 +205,8 @@ impl ClusterState {
         let mut layout_state = self.layout_state(old).clone();
         layout_state.trail.inherit((old, self.end.index));
         let LayoutPlacement { stable, pending, ref rebuild, given_up, .. } = self.placement().measures[&old];
-        let part = LayoutPlacement { pending, rebuild: rebuild.clone(), given_up, ..LayoutPlacement::unplaced(graph, stable) };
+        let part =
+            LayoutPlacement { pending, rebuild: rebuild.clone(), given_up, ..LayoutPlacement::unplaced(graph, stable) };
         let assignments = self.placement_state.members.iter().flat_map(|(&node, member)| {
             member
                 .assignments
