@@ -157,18 +157,9 @@ pub struct Draft {
 
 impl Draft {
     /// Begins a checkpoint in an empty file.
+    ///
+    /// With a `keep` the cell may be [frozen](roundhouse_rounds::Incremental::freeze) instead of written.
     pub fn begin(
-        file: Arc<dyn File>,
-        which: Holding,
-        cell: &mut dyn Cell,
-        history: &History,
-        lineage: Lineage,
-    ) -> io::Result<Self> {
-        Self::begin_with(None, file, which, cell, history, lineage)
-    }
-
-    /// The same, but with a `keep` the cell may be [frozen](roundhouse_rounds::Incremental::freeze) instead of written.
-    pub fn begin_with(
         keep: Option<&Keep>,
         file: Arc<dyn File>,
         which: Holding,

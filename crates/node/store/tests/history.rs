@@ -66,6 +66,7 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
 
 fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File>, Vec<u8>) {
     let draft = checkpoint::Draft::begin(
+        None,
         disk.scratch().unwrap(),
         at(batch),
         &mut *measure().new_cell(CellId(0)),
@@ -84,7 +85,7 @@ fn provenance(positions: Positions) -> Provenance {
 
 fn saved_with(disk: &Arc<dyn Disk>, positions: &Provenance) -> Arc<dyn File> {
     let (mut cell, history) = (measure().new_cell(CellId(0)), History::new(disk.clone()));
-    checkpoint::Draft::begin(disk.scratch().unwrap(), at(0), &mut *cell, &history, Default::default())
+    checkpoint::Draft::begin(None, disk.scratch().unwrap(), at(0), &mut *cell, &history, Default::default())
         .unwrap()
         .finish(positions)
         .unwrap()

@@ -33,7 +33,8 @@ fn a_job_waits_only_for_the_head_and_the_file_is_the_same() {
         let (disk, mut cell) = (SimDisk::new(0).mount(), measure.new_cell(CellId(0)));
         let (history, file) = (History::new(disk.clone()), disk.scratch().unwrap());
         insert(&mut *cell, 0..200_000);
-        let draft = Draft::begin(disk.scratch().unwrap(), WHICH, &mut *cell, &history, Lineage::default()).unwrap();
+        let draft =
+            Draft::begin(None, disk.scratch().unwrap(), WHICH, &mut *cell, &history, Lineage::default()).unwrap();
         let mut expected = Vec::new();
         cell.save(&mut expected).unwrap();
         let at_once = contents(&*draft.finish(&Default::default()).unwrap());
@@ -41,7 +42,7 @@ fn a_job_waits_only_for_the_head_and_the_file_is_the_same() {
 
         let keep = Keep { purse: Purse::new(purse_bytes), scratch: Arc::new(DiskScratch::new(disk.clone())) };
         let mut draft =
-            Draft::begin_with(Some(&keep), file.clone(), WHICH, &mut *cell, &history, Lineage::default()).unwrap();
+            Draft::begin(Some(&keep), file.clone(), WHICH, &mut *cell, &history, Lineage::default()).unwrap();
         assert_eq!(20 * file.len_bytes().unwrap() < at_once.len() as u64, purse_bytes > 0);
         let mut next = 200_000;
         while draft.lacks_slices() {

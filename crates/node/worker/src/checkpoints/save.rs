@@ -79,8 +79,7 @@ impl RunningCell<'_> {
             // The one slice of a nearly empty cell would take less than finding a thread for it.
             let keep = keep.filter(|_| cell_bytes > SLICE_WORK_MIN as u64);
             let begin = |write_lock: checkpoints::WriteLock| {
-                let draft =
-                    Draft::begin_with(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                let draft = Draft::begin(keep.as_ref(), write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft.with_prices(prover.kept()), cell_bytes))
             };
             let written = files.write_lock(which).map(begin).transpose();

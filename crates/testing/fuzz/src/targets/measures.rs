@@ -134,6 +134,7 @@ pub(super) fn checkpoints(method: Method) -> Target {
     history.commit().expect("the disk works");
     let sample = |job: &Job| {
         let draft = checkpoint::Draft::begin(
+            None,
             file_with(&*disk, &[]),
             which,
             &mut *job.load(&*measure),
