@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::Command;
-use roundhouse_model::FormatVersion;
 use roundhouse_protocol::{Finished, FromLeader, NotServed};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -41,7 +40,7 @@ async fn bundle(log_node: Arc<LogNode>, mut queue: mpsc::UnboundedReceiver<Queue
     while let Some(first) = queue.recv().await {
         let (format, graph_count) = log_node.read(|it| (it.format(), it.placement().measures.len()));
         let (mut entry_bytes, mut entry) = (0, vec![first]);
-        while format >= FormatVersion(17) && !queue.is_empty() {
+        while !queue.is_empty() {
             entry_bytes += entry.last().map_or(0, |(report, _)| format.encode(report).len());
             if entry_bytes >= ENTRY_BYTES {
                 break;

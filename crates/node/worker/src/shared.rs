@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_environment::{Disk, FileSizes, Host, Vitals};
-use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_protocol::{
-    CellFailure, GetPublished, GetStatus, Heartbeat, Holding, LayoutPlacement, LogClient, Placement, Sender,
+    CellFailure, GetPublished, Heartbeat, Holding, LayoutPlacement, LogClient, Placement, Sender,
 };
 use roundhouse_rounds::{Kinds, Purse};
 use roundhouse_store::{Results, Tenant};
@@ -165,11 +165,7 @@ impl Shared {
 
     /// A batch that `measure` has surely published: the newest, if the log answers promptly.
     pub(crate) async fn published(&self, measure: LayoutId) -> Batch {
-        if self.host.format() >= FormatVersion(17) {
-            return self.log.ask_once(&GetPublished(measure), STATUS_TIMEOUT).await.unwrap_or_default();
-        }
-        let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
-        status.ok().and_then(|status| Some(status.measures.get(&measure)?.published)).unwrap_or_default()
+        self.log.ask_once(&GetPublished(measure), STATUS_TIMEOUT).await.unwrap_or_default()
     }
 
     pub(crate) fn heartbeat(&self) -> Heartbeat {

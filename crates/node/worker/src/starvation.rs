@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_environment::{HUSH_MAX, Host};
-use roundhouse_model::{FormatVersion, mix};
+use roundhouse_model::mix;
 use roundhouse_protocol::Starvation;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -22,8 +22,6 @@ const WINDOW: Duration = Duration::from_millis(1_500);
 const SAMPLE_PAUSE_MS: u64 = 30;
 /// The disk hangs if no append has ended for this long. A node that is silent for as long loses its work too.
 const HUNG_AFTER: Duration = Duration::from_millis(700);
-/// Heartbeats tell of hung disks and lossy links from this format on.
-const TELLS_CAUSES: FormatVersion = FormatVersion(17);
 
 /// For how long the disk has been seen to end no append, and how many it had ended by then.
 #[derive(Default)]
@@ -35,7 +33,7 @@ impl Stall {
         let under_way = host.disk().append_under_way();
         let is_same = under_way.is_some() && under_way == self.1;
         *self = Self(if is_same { self.0 + pause } else { Duration::ZERO }, under_way);
-        self.0 >= HUNG_AFTER && host.format() >= TELLS_CAUSES
+        self.0 >= HUNG_AFTER
     }
 }
 
@@ -103,7 +101,7 @@ impl StarvationMeter {
             *level = match denied.div_duration_f64(began.elapsed()) {
                 _ if *level == Starvation::Hung => Starvation::Hung,
                 0.75.. => Starvation::Severe,
-                _ if is_lossy && host.format() >= TELLS_CAUSES => Starvation::Lossy,
+                _ if is_lossy => Starvation::Lossy,
                 0.25.. => Starvation::Some,
                 _ => Starvation::Little,
             };

@@ -307,7 +307,9 @@ impl Restore {
                     for contents in &manifest.graphs {
                         tally(archive, contents, false).await?;
                     }
-                    bail!(refusal_to_take_up(graph, client.status().await?.details.get("format")));
+                    bail!(
+                        "{graph} is no interrupted restore of this backup: another client has written to it, or its restore began before the upgrade, so the digest of {graph}, its claims or its deadlines may differ. Drop it, or choose others with --graph"
+                    );
                 }
             } else if let Some(held) = held_by(client, graph, &state).await? {
                 bail!(
@@ -338,24 +340,6 @@ async fn can_take_up(contents: &Contents, manifest: &Manifest, state: &GraphStat
     // Nothing at all is sent to a graph that has all of it.
     let is_plain = [contents.claims, contents.deadline_parts, contents.sources, state.unpublished_updates] == [0; 4];
     Ok(is_plain && !state.has_deadlines && shown(contents, client, At::Latest).await? == expected(contents))
-}
-
-/// Why a repeated restore does not go on with `graph`, in a cluster whose status has this `format`.
-fn refusal_to_take_up(graph: Graph, format: Option<&serde_json::Value>) -> String {
-    match format == Some(&json!(15)) {
-        true => format!(
-            "{graph} is not empty, and until all nodes are upgraded the cluster does not record whether only a restore has written to it. Drop it, and run this again"
-        ),
-        false => format!(
-            "{graph} is no interrupted restore of this backup: another client has written to it, or its restore began before the upgrade, so the digest of {graph}, its claims or its deadlines may differ. Drop it, or choose others with --graph"
-        ),
-    }
-}
-
-#[test]
-fn a_refusal_blames_no_client_while_the_cluster_keeps_no_marks() {
-    let blames = |format| refusal_to_take_up(Graph::Compat, Some(&json!(format))).contains("another client");
-    assert_eq!([15, 16].map(blames), [false, true]);
 }
 
 fn graphs_of(manifest: &Manifest) -> Vec<Graph> {

@@ -122,7 +122,7 @@ impl<'a> Survey<'a> {
         let free = pending.map(|(&id, _)| id).filter(|&id| !self.is_log_held(id));
         let mut whole = free.filter_map(|id| Some((id, self.whole_checkpoint(id)?)));
         let first = whole.next()?;
-        Some(match cluster_state.crowd_count() > 0 && cluster_state.has_format_17() && !cluster_state.is_moving() {
+        Some(match cluster_state.crowd_count() > 0 && !cluster_state.is_moving() {
             true => Command::StabilizeEach([first].into_iter().chain(whole).collect()),
             false => Command::Stabilize(first.0, first.1),
         })

@@ -4,7 +4,7 @@ use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::{CellId, FormatVersion, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{DropGraph, Request, Undrop};
+use roundhouse_protocol::{DropGraph, Request};
 
 use crate::bench::{delete, empty_graph, report};
 use crate::crew::Crew;
@@ -78,17 +78,4 @@ fn a_filling_log_costs_only_a_dropped_graph_that_could_make_no_last_checkpoint()
         }
         assert_eq!(crew.bench.cluster_state.has(BETWEENNESS), cell_bytes.is_some());
     }
-}
-
-/// Expected to fail: see journal/bugs/renaming-during-an-upgrade.md. Only release 0.2.0 wrote such an entry.
-#[test]
-#[should_panic = "it reaches the renamed graph"]
-fn a_write_for_a_former_name_is_refused_under_format_15() {
-    let mut bench = crate::bench::Bench::new(Cluster::of_size(3));
-    assert_eq!(bench.cluster_state.format().0, 15);
-    bench.save(delete(MATCHING)).unwrap();
-    bench.commit(Command::DropAndKeep(DropGraph { name: "compat".into(), ..DropGraph::default() }));
-    let call = Undrop { name: "compat".into(), id: None, new_name: "old".into(), ticket: None, renumbers: false };
-    assert!(matches!(bench.commit(Command::Undrop(call.into(), MATCHING, Vec::new())), Answer::Undropped(Ok(_))));
-    assert_eq!(bench.status(delete(MATCHING)), 404, "it reaches the renamed graph");
 }

@@ -289,16 +289,11 @@ fn a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted() {
     }
 }
 
-/// Expected to fail: see journal/bugs/restore-blames-another-client.md. No cluster runs that format any more.
 #[test]
-#[should_panic = "the restore cannot be taken up"]
-fn a_graph_shows_that_only_a_restore_has_written_to_it_under_format_15() {
-    let mark_in = |mut bench: Bench| {
-        bench.save(crate::bench::from("restore.7.a", 1, 0, delete(MATCHING))).unwrap();
-        bench.cluster_state.graph_state("compat").unwrap().restore_mark
-    };
-    assert_eq!(mark_in(Bench::upgraded(Cluster::of_size(3))), Some(7));
-    assert_eq!(mark_in(Bench::new(Cluster::of_size(3))), Some(7), "the restore cannot be taken up");
+fn a_graph_shows_that_only_a_restore_has_written_to_it() {
+    let mut bench = Bench::upgraded(Cluster::of_size(3));
+    bench.save(crate::bench::from("restore.7.a", 1, 0, delete(MATCHING))).unwrap();
+    assert_eq!(bench.cluster_state.graph_state("compat").unwrap().restore_mark, Some(7));
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::NodeId;
 
 use super::rule::{Absence, Report, Sweep, longest};
 use super::{Recovery, forced, history, report};
 use crate::Obstacle;
 use crate::fence::Fences;
-use crate::messages::{AskFenced, AskReport, FencedReport};
+use crate::messages::{AskFenced, FencedReport};
 use crate::timing::CALL_TIMEOUT;
 
 /// How long all members are waited for. The rule needs no wait, but with all answers it survives more than it promises.
@@ -33,19 +33,9 @@ impl Recovery<'_> {
     /// Asks all peers. It ends once all have answered or timed out, or sooner if the rest are not needed.
     pub(super) async fn gather(&self, is_enough: impl Fn(Sweep) -> bool) -> Round {
         let (node, own_id) = (self.node, self.node.host.id());
-        // An older release knows no fences.
-        let has_fences = node.host.format().max(node.host.net().shared_format()) >= FormatVersion(17);
-        let fenced =
-            Some(self.absent.lock().clone()).filter(|it| has_fences && Fences::raise(node, it)).unwrap_or_default();
+        let fenced = Some(self.absent.lock().clone()).filter(|it| Fences::raise(node, it)).unwrap_or_default();
         let question = &fenced.clone();
-        let unfenced = |report| FencedReport { report, is_recovered: false, fences: BTreeMap::new() };
-        let ask = |peer| async move {
-            let reply = match has_fences {
-                true => node.call(peer, AskFenced(question.clone()), CALL_TIMEOUT).await,
-                false => node.call(peer, AskReport, CALL_TIMEOUT).await.map(|it| it.map(unfenced)),
-            };
-            (peer, reply)
-        };
+        let ask = |peer| async move { (peer, node.call(peer, AskFenced(question.clone()), CALL_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         let reports = BTreeMap::from([(own_id, report(node, self.copy))]);
         let mut round = Round { reports, absence: Absence { fenced, ..self.absence() }, starting: BTreeSet::new() };
