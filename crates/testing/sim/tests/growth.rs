@@ -677,9 +677,9 @@ fn copies_that_replay_with_no_fault_say_why() {
 }
 
 /// How many cells of `compat` each of three nodes with four cores comes to run, if every piece of work takes up to `slowness_ms`.
-fn cells_on_each(memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
+fn cells_on_each(replicas: Option<usize>, memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
     let (cores, spread_from_bytes) = (NonZero::new(4), Some(1 << 10));
-    let cluster = Cluster { memory_bytes, cores, spread_from_bytes, replicas: Some(1), ..Cluster::of_size(3) };
+    let cluster = Cluster { memory_bytes, cores, spread_from_bytes, replicas, ..Cluster::of_size(3) };
     let mut sim = Simulation::start(&cluster, 1);
     sim.await_health();
     (0..3).for_each(|node| sim.machines.world.set_slowness(NodeId(node), slowness_ms));
@@ -690,12 +690,15 @@ fn cells_on_each(memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
     assert_eq!(published_edges(&mut sim, "compat"), 4_000);
     let placement = sim.machines.layouts.placement().unwrap();
     let part = placement.measures.values().find(|part| part.graph.name == "compat").unwrap();
-    [0, 1, 2].map(|node| part.replica_nodes.iter().filter(|replica_nodes| replica_nodes[..] == [NodeId(node)]).count())
+    [0, 1, 2]
+        .map(|node| part.replica_nodes.iter().filter(|replica_nodes| replica_nodes.contains(&NodeId(node))).count())
 }
 
 #[test]
 fn a_graph_is_split_among_cores_only_if_its_jobs_take_long_and_its_nodes_are_large() {
-    assert_eq!(cells_on_each(1 << 30, 20), [3; 3]);
-    assert_eq!(cells_on_each(1 << 30, 0), [1; 3]);
-    assert_eq!(cells_on_each(64 << 20, 20), [1; 3]);
+    for (replicas, copies) in [(Some(1), 1), (None, 2)] {
+        assert_eq!(cells_on_each(replicas, 1 << 30, 20), [3 * copies; 3]);
+        assert_eq!(cells_on_each(replicas, 1 << 30, 0), [copies; 3]);
+        assert_eq!(cells_on_each(replicas, 64 << 20, 20), [1; 3]);
+    }
 }

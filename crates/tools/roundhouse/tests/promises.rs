@@ -71,6 +71,12 @@ fn graphs_of_every_kind_keep_their_promises_with_text_ids() {
 }
 
 #[test]
+fn exact_results_and_ranked_freight_keep_their_promises() {
+    let report = check("calm --nodes 3 --seconds 6 --seed 11 --loads 90 --freight");
+    assert!(report.figure("consecutive results") > 0 && report.figure("exact results") > 0, "{report}");
+}
+
+#[test]
 fn graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost() {
     let report = check(
         "calm --nodes 5 --seconds 8 --seed 3 --depots 0 --loads 6000 --spread-from 10000 --rides --switch-cost 40",

@@ -274,6 +274,9 @@ fn a_job_that_only_polishes_waits_as_long_as_is_set_and_holds_up_no_update_reade
     assert_eq!(read.turn(&bench.cluster_state, 0), Turn::WaitUntil(1_000));
     close_for(&mut bench, LayoutId(2));
     assert_eq!([read, Pace::default()].map(|it| it.turn(&bench.cluster_state, 0)), [20, 1_000].map(Turn::WaitUntil));
+    let joins =
+        |pace: Pace| matches!(pace.turn(&bench.cluster_state, 20), Turn::Close(it) if it.joining.contains(&MATCHING));
+    assert_eq!([read, Pace::default()].map(joins), [true, false]);
     bench.save(delete(MATCHING)).unwrap();
     assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
 }

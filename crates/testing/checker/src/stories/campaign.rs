@@ -144,6 +144,8 @@ const CAMPAIGN: &[&str] = &[
     "chaos --nodes 9 --seconds 50 --side 120000 --spread-from 20000 -- --memory 4GiB --cores 4",
     "own-disks --nodes 3 -- --memory 512MiB",
     "own-disks --nodes 5 -- --memory 2GiB",
+    "large-nodes --nodes 3 --seconds 600 -- --memory 640MiB --cores 1",
+    "chaos --nodes 3 --seconds 40 --loads 600 --freight -- --checkpoint-every 256KiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

@@ -75,6 +75,12 @@ fn assert_golden_if_running(name: &str, describe: impl Fn() -> String + Sync) {
     in_each(running_formats(), || assert_golden(name, &describe()));
 }
 
+/// Otherwise the upgrade stops all nodes, and withdraws every result.
+#[test]
+fn this_program_can_run_beside_the_last_release() {
+    assert!(FormatVersion::OLDEST <= RELEASED[RELEASED.len() - 1], "keep the old methods for one release");
+}
+
 fn all_formats() -> impl Iterator<Item = FormatVersion> {
     (RELEASED[0].0..=FormatVersion::NEWEST.0).map(FormatVersion)
 }

@@ -263,6 +263,19 @@ fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_re
 }
 
 #[test]
+fn a_standby_brings_everything_back_to_log_nodes_on_old_copies() {
+    side_by_side([(4, true), (4, false), (9, true)], |(node_count, is_all_stopped)| {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        let (last, _) = put_back_most(&mut sim, is_all_stopped);
+        sim.machines.start_all();
+        assert_not_behind(&mut sim, last);
+        let newest = publish(&mut sim, 6..7);
+        assert_eq!(sim.summary_through(newest).edges, 7 * 50);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
 fn with_all_voters_but_one_that_was_down_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
     side_by_side([(5, true), (5, false), (9, true)], |(node_count, is_all_stopped)| {
         let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
@@ -522,8 +535,9 @@ fn a_node_that_knows_only_of_a_lost_close_stops_the_cluster() {
 
 #[test]
 fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
-    side_by_side([true, false], |is_old| {
-        let mut sim = Simulation::start(&without_standbys(Cluster::of_size(4)), 1);
+    let clusters = [Cluster::of_size(4), without_standbys(Cluster::of_size(4))];
+    side_by_side(clusters.iter().flat_map(|it| [(it, true), (it, false)]), |(cluster, is_old)| {
+        let mut sim = Simulation::start(cluster, 1);
         (0..4).for_each(|node| sim.machines.world.disk(NodeId(node)).set_birth(SECOND));
         let (_, newest_disks) = put_back_most(&mut sim, true);
         for (node, newest) in newest_disks {
@@ -535,7 +549,11 @@ fn a_log_in_copied_folders_waits_minutes_for_the_nodes_that_may_know_better() {
         (0..3).for_each(|_| assert_waits(&mut sim));
         if is_old {
             sim.machines.start_all();
-            return (0..3).for_each(|_| assert_waits(&mut sim));
+            if cluster.log_standbys == Some(false) {
+                return (0..3).for_each(|_| assert_waits(&mut sim));
+            }
+            let newest = publish(&mut sim, 6..7);
+            return assert_eq!(sim.summary_through(newest).edges, 7 * 50, "the standby has all writes");
         }
         sim.run_for(120 * SECOND);
         publish(&mut sim, 6..7);

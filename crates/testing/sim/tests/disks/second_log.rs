@@ -105,10 +105,10 @@ fn a_second_log_is_set_aside_wherever_it_is_damaged() {
 
 #[test]
 fn a_damaged_second_log_is_set_aside_when_it_returns_to_a_leader() {
-    side_by_side([0, 10], |from_end| {
-        let (mut sim, _) = grown(2, 1);
+    side_by_side(0..5, |case| {
+        let (mut sim, fork) = grown(2, 1);
         let last = entries(&sim.machines.world.disk(FIRST).copy()).len() - 1;
-        assert!(damage(&mut sim, last - from_end));
+        assert!(damage(&mut sim, [fork, fork + 5, fork + 20, last - 10, last][case]));
         let second_log = sim.machines.world.disk(FIRST).copy();
         sim.machines.world.disk(FIRST).wipe();
         sim.machines.start_all();
