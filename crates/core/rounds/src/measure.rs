@@ -155,6 +155,11 @@ pub trait Cell: Send {
     /// A vertex's price comes from the greatest amount that any cell of its column gives, and is 0 if none does.
     fn prices(&self, _visit: &mut dyn FnMut(u64, u64)) {}
 
+    /// The right vertex that readers have as the partner of `left`, if this cell has that edge. It is asked once a job is done.
+    fn mate(&self, _left: u64) -> Option<u64> {
+        None
+    }
+
     /// How many pairs a right vertex may be in, if this cell knows.
     fn capacity(&self, _right: u64) -> Option<u32> {
         None

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use roundhouse_betweenness::{Effort, RANKING_TABLE};
 use roundhouse_matching::{Batching, Summary, Table};
-use roundhouse_model::{Batch, CellId, Coin, Grid, Op, Round, Update, fnv, mix};
+use roundhouse_model::{Batch, CellId, Coin, FormatVersion, Grid, Op, Round, Update, fnv, mix};
 use roundhouse_node::{BetweennessKind, MatchingKind};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{
-    Change, Definition, Forecast, Key, Kind, Layout, Lockstep, Measure, Moment, NAME_TABLES, Namer, Outcome, Setup,
-    Step, View, ViewedNames,
+    Change, Definition, Forecast, Key, Kind, Layout, Lockstep, Measure, Method, Moment, NAME_TABLES, Namer, Outcome,
+    Setup, Step, View, ViewedNames,
 };
 
 /// They have the same FNV-1a, also with any one ending.
@@ -29,9 +29,24 @@ fn name(number: u64) -> String {
     }
 }
 
-fn measure(kind: &dyn Kind, (rows, columns): (u16, u16), seed: u64) -> Arc<dyn Measure> {
+fn measure(kind: &dyn Kind, grid: (u16, u16), seed: u64) -> Arc<dyn Measure> {
+    measure_by(Way::default(), kind, grid, seed)
+}
+
+/// How a story departs from the auction in the newest format.
+#[derive(Clone, Copy, Default)]
+struct Way {
+    /// Where it has one cell.
+    is_exact: bool,
+    has_blocks: bool,
+    last_batch_of_format_17: u64,
+}
+
+fn measure_by(way: Way, kind: &dyn Kind, (rows, columns): (u16, u16), seed: u64) -> Arc<dyn Measure> {
     let setup = Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max: 40 << 20, epsilon_thousandths: 100 };
-    kind.build(&Definition { has_text_ids: true, ..Definition::new(kind.name(), true) }, &Layout::alone(setup))
+    let method = if way.is_exact && rows * columns == 1 { Method::Exact } else { Method::Distributed };
+    let layout = Layout { method, has_blocks: way.has_blocks, ..Layout::alone(setup) };
+    kind.build(&Definition { has_text_ids: true, ..Definition::new(kind.name(), true) }, &layout)
 }
 
 fn matching(batching: Batching) -> MatchingKind {
@@ -93,9 +108,9 @@ impl Model {
 }
 
 /// Runs 150 batches of `ops` on few names, with cells that are reloaded and moved, and has `check` look at each result.
-fn churn(kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lockstep, &Outcome)) {
+fn churn(way: Way, kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lockstep, &Outcome)) {
     let (has_sides, mut model) = (kind.is_bipartite(), Model::default());
-    let mut grid = Lockstep::new(measure(kind, GRIDS[0], 0));
+    let mut grid = Lockstep::new(measure_by(way, kind, GRIDS[0], 0));
     for batch in 1..=150 {
         let coin = Coin::new(batch);
         let line = |number| {
@@ -111,24 +126,28 @@ fn churn(kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lo
         let lines = Vec::from_iter((0..coin.below(0, 40)).filter_map(line));
         lines.iter().for_each(|line| model.apply(line));
         let updates = Vec::from_iter(lines.chunks(9).flat_map(|lines| request(has_sides, lines)));
-        let outcome = grid.run(Batch(batch), &updates).outcome;
+        let format = if batch <= way.last_batch_of_format_17 { FormatVersion(17) } else { FormatVersion::NEWEST };
+        let outcome = format.applying_to(|| grid.run(Batch(batch), &updates).outcome);
         let figures = kind.figures(&outcome.summary).unwrap();
         assert_eq!((figures.edges, figures.graph_digest), (model.edges.len() as u64, model.digest(has_sides)));
         check(&model, &lines, &grid, &outcome);
-        match batch % 10 {
-            0 => grid = grid.migration_plan(measure(kind, GRIDS[batch as usize / 10 % 4], batch), Batch(batch)),
+        format.applying_to(|| match batch % 10 {
+            0 => grid = grid.migration_plan(measure_by(way, kind, GRIDS[batch as usize / 10 % 4], batch), Batch(batch)),
             3 => drop(grid.reload(CellId(0))),
             _ => {}
-        }
+        });
     }
 }
 
 #[test]
 fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
     let ops = [[Op::Insert; 6], [Op::Delete, Op::DeleteLeft, Op::DeleteRight, Op::Capacity, Op::Claim, Op::Claim]];
-    for batching in [Batching::Stream, Batching::Manual] {
+    for case in 0..16 {
+        let (manual_batches, [filter, is_exact, has_blocks]) = (case & 1 > 0, [1, 2, 3].map(|it| case / 4 == it));
+        let way = Way { is_exact, has_blocks, last_batch_of_format_17: if case & 2 > 0 { 55 } else { 0 } };
+        let kind = MatchingKind::of(&Cluster { manual_batches, filter, ..Cluster::of_size(3) });
         let (mut asked, mut granted_count) = (BTreeMap::new(), 0);
-        churn(&matching(batching), ops.as_flattened(), |model, lines, grid, outcome| {
+        churn(way, &kind, ops.as_flattened(), |model, lines, grid, outcome| {
             let [lefts, rights] = [0, 1].map(|side| names(grid, side));
             let named = |(left, right, value)| ((lefts[&left].clone(), rights[&right].clone()), value);
             let [pairs, claims] =
@@ -141,14 +160,14 @@ fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
             assert!(claims.iter().all(|(pair, owner)| asked[owner] == *pair), "a claim has hit another vertex");
             granted_count += lines.iter().filter(|line| claims.values().any(|&owner| owner == line.0.owner)).count();
         });
-        assert!(granted_count > 10, "{batching:?} granted {granted_count}");
+        assert!(granted_count > 10, "case {case} granted {granted_count}");
     }
 }
 
 #[test]
 fn betweenness_keeps_colliding_names_apart_also_at_the_two_ends_of_an_edge() {
     let ops = [Op::Insert, Op::Insert, Op::Insert, Op::Delete, Op::Delete, Op::DeleteVertex];
-    churn(&BetweennessKind(Effort::USUAL), &ops, |model, _, grid, _| {
+    churn(Way::default(), &BetweennessKind(Effort::USUAL), &ops, |model, _, grid, _| {
         let (known, ends) = (names(grid, 0), model.edges.keys().flat_map(|(src, dst)| [src, dst]));
         assert_eq!(BTreeSet::from_iter(known.values()), ends.collect());
         assert!(grid.table(RANKING_TABLE).step_by(2).all(|(_, vertex)| known.contains_key(&vertex)));
@@ -354,6 +373,22 @@ fn cells_that_tell_each_other_of_their_aliases_pairs_stay_within_what_was_reserv
         println!("{grid:?}: {peak_bytes} of {reserved_bytes}");
         assert!(peak_bytes <= reserved_bytes);
     }
+}
+
+/// That is a sixth of a cell, and no message may take over a quarter of it.
+#[test]
+fn the_pairs_of_a_fleet_with_a_colliding_name_need_no_message_beyond_the_working_memory() {
+    let mut grid = Lockstep::new(measure(&matching(Batching::Manual), (2, 1), 1));
+    let fleets = TWINS.map(|name| (Update::capacity(0, 400_000), name.to_owned(), String::new()));
+    let edges = (0..400_000).map(|load| (Update::insert(0, 0), load.to_string(), TWINS[1].to_owned()));
+    let (updates, mut most_bytes) = (request(true, &Vec::from_iter(fleets.into_iter().chain(edges))), 0);
+    let job = grid.run_watched(Batch(1), &updates, |_, _, inbox| {
+        most_bytes = inbox.iter().map(|message| message.len()).fold(most_bytes, usize::max);
+    });
+    let summary = Summary::decode(&job.outcome.summary).unwrap();
+    let digest = (0..400_000).map(|load| term(hash(&load.to_string()), hash(TWINS[1]))).fold(0, u64::wrapping_add);
+    assert_eq!(summary.matching_digest, digest);
+    assert!(most_bytes <= (40 << 20) / 6 / 4, "{most_bytes} bytes");
 }
 
 /// Expected to fail: see docs/known-issues.md.

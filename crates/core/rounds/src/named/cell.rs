@@ -5,11 +5,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, NamePiece, NameReader, Naming, Op, Purpose, Round, Update};
+use roundhouse_model::{CellId, FormatVersion, NamePiece, NameReader, Naming, Op, Purpose, Round, Update};
 use serde::{Deserialize, Serialize};
 
 use super::claims::{End, HeldClaims};
-use super::digests::{Errors, PairChanges, WatchedView};
+use super::digests::{Errors, HOMES_ARE_SILENT, PairChanges, WatchedView};
 use super::meanings::Meanings;
 use super::opening::{self, Figures, Heard, Opening, Sweep};
 use super::table::{self, NameTables, SHARDS, Table};
@@ -268,7 +268,7 @@ impl NamedCell {
             return Step::Done(outcome);
         }
         // Before the openings have come, there may be aliases.
-        let is_watched = job.all.has_aliases || at.round == Round(0);
+        let is_watched = FormatVersion::in_use() < HOMES_ARE_SILENT && (job.all.has_aliases || at.round == Round(0));
         let at = Moment { round: Round(at.round.0 - u32::from(!self.measure.is_bipartite)), ..at };
         if !is_watched {
             return self.inner.step(at, inbox, view);
@@ -278,12 +278,15 @@ impl NamedCell {
         self.inner.step(at, inbox, &mut WatchedView { view, here: self.here, errors, changes: &mut job.pair_changes })
     }
 
-    /// This cell's own errors, after the first of the exchanges that put the digests right.
+    /// This cell's own errors. The `inbox` has what the homes have said of their pairs, if they do.
     fn errors(&mut self, inbox: &[Bytes]) -> [u64; 2] {
         let tables = self.tables.read();
         let errors = Errors { measure: &self.measure, tables: &tables.0 };
         let pairs_errors = inbox.iter().map(|message| errors.of_pairs(message));
-        self.carried.pairs_error = pairs_errors.fold(self.carried.pairs_error, u64::wrapping_add);
+        self.carried.pairs_error = match FormatVersion::in_use() >= HOMES_ARE_SILENT {
+            true => errors.of_matching(&*self.inner),
+            false => pairs_errors.fold(self.carried.pairs_error, u64::wrapping_add),
+        };
         [errors.of_graph(self.here, &*self.inner), self.carried.pairs_error]
     }
 
@@ -364,6 +367,10 @@ impl Cell for NamedCell {
         self.inner.prices(visit);
     }
 
+    fn mate(&self, left: u64) -> Option<u64> {
+        self.inner.mate(left)
+    }
+
     fn capacity(&self, right: u64) -> Option<u32> {
         self.inner.capacity(right)
     }
@@ -403,6 +410,11 @@ impl Cell for NamedCell {
             None => match self.step_inner(&mut job, at, inbox, view) {
                 Step::Send(messages) => messages,
                 Step::Done(outcome) if !job.all.has_aliases => return Step::Done(self.close(job, outcome, at, view)),
+                Step::Done(outcome) if FormatVersion::in_use() >= HOMES_ARE_SILENT => {
+                    // It goes on as if they had spoken in the round before.
+                    job.outcome = Some((outcome, Round(at.round.0 - 1)));
+                    to_all(self.errors(&[]), self.peers.len())
+                }
                 Step::Done(outcome) => {
                     job.outcome = Some((outcome, at.round));
                     self.carried.pairs_error = self.carried.pairs_error.wrapping_add(job.pair_changes.own_error);

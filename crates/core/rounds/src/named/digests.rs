@@ -1,16 +1,19 @@
 //! Putting the digests right while some vertices have aliases, which the measure has used in place of their FNV-1a.
 //!
-//! Only an edge's cell has the names of both ends, so that works out by how much the edge's term is off. The homes of
-//! aliases first tell it of their pairs' changes. Then the errors are added up along the rows, and along the columns.
+//! Only an edge's cell has the names of both ends, so that works out by how much the edge's term is off. Then the errors
+//! are added up along the rows, and along the columns. In format 17, the homes of aliases first tell it of their pairs' changes.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Update};
+use roundhouse_model::{CellId, FormatVersion, Update};
 
 use super::table::Table;
 use super::{Named, SIDES};
 use crate::{Cell, Change, Neighbour, Side, View};
+
+/// From this format on, a cell looks its aliases' pairs up. The homes' messages had no bound.
+pub(super) const HOMES_ARE_SILENT: FormatVersion = FormatVersion(18);
 
 /// A pair that has begun or ended: its left, its right, the side whose home says so, and 1 or -1.
 type PairChange = [u64; 4];
@@ -53,6 +56,21 @@ impl Errors<'_> {
             });
             let capacity = cell.capacity(right).filter(|&it| it != 1 && self.measure.home(Side::Right, right) == here);
             sum = sum.wrapping_add(capacity.map_or(0, |capacity| self.of(Update::capacity(right, capacity))));
+        }
+        sum
+    }
+
+    /// That of the pairs among the edges of `cell`.
+    pub fn of_matching(&self, cell: &dyn Cell) -> u64 {
+        let mut sum = 0u64;
+        let mut add = |left, right| sum = sum.wrapping_add(self.of(Update::pair(left, right)));
+        self.tables[0].aliases().filter_map(|left| Some((left, cell.mate(left)?))).for_each(|it| add(it.0, it.1));
+        for right in self.tables[1].aliases() {
+            cell.neighbours(Side::Right, right, &mut |Neighbour { id, .. }| {
+                if cell.mate(id) == Some(right) && !self.is_alias(Side::Left, id) {
+                    add(id, right);
+                }
+            });
         }
         sum
     }

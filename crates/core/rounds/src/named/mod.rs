@@ -6,7 +6,7 @@
 //!
 //! A name's id is its FNV-1a, so the measure's digests are the contract's as they stand. If another name has that id
 //! already, it gets an *alias*, which has the same [`PLACING_BITS`] and so lies in the same cells. Texts are compared in
-//! full, so no hash decides whether two are one vertex. While a graph has any alias, [three more exchanges](digests) after
+//! full, so no hash decides whether two are one vertex. While a graph has any alias, [two more exchanges](digests) after
 //! each job put the digests right.
 //!
 //! With each job's first exchange goes [an opening](opening), by which the cells of a line find the names that none of
@@ -43,7 +43,7 @@ const SIDES: [Side; 2] = [Side::Left, Side::Right];
 /// A measure whose graphs can have text ids. It must choose an edge's cell by the [`PLACING_BITS`] of its ends alone.
 ///
 /// If it is bipartite, a left vertex's edges are in one row, a right vertex's in one column, and its cells list their
-/// [`neighbours`](Cell::neighbours). If not, all its cells are peers.
+/// [`neighbours`](Cell::neighbours) and know each [`mate`](Cell::mate). If not, all its cells are peers.
 pub trait Nameable: Measure {
     /// Whether it has left and right vertices.
     fn is_bipartite(&self) -> bool;

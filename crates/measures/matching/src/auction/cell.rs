@@ -122,6 +122,11 @@ impl<W: Weight> Cell for AuctionCell<W> {
         self.state.proving.prices(&self.state.market, visit);
     }
 
+    fn mate(&self, left: u64) -> Option<u64> {
+        let market = &self.state.market;
+        Some(market.sides[Side::Right].ids.id(market.mate(market.sides[Side::Left].ids.find(left)?)?))
+    }
+
     fn capacity(&self, right: u64) -> Option<u32> {
         self.state.market.capacity(right)
     }

@@ -155,6 +155,12 @@ impl<W: Weight> Cell for BlocksCell<W> {
         }
     }
 
+    fn mate(&self, left: u64) -> Option<u64> {
+        let Shard { facts, copies, .. } = &self.state.shard;
+        let load = facts.slot(Side::Left, left)?;
+        Some(facts.id(Side::Right, facts.booking(load).carrier().or_else(|| copies.mate(load))?))
+    }
+
     fn capacity(&self, right: u64) -> Option<u32> {
         let facts = &self.state.shard.facts;
         Some(facts.room(facts.slot(Side::Right, right)?).capacity)

@@ -270,6 +270,12 @@ impl<W: Weight> Cell for ExactCell<W> {
         }
     }
 
+    fn mate(&self, left: u64) -> Option<u64> {
+        let load = self.facts.slot(Side::Left, left)?;
+        let carrier = self.facts.booking(load).carrier().or_else(|| Some(self.solver.pair_of(load)?.carrier))?;
+        Some(self.facts.id(Side::Right, carrier))
+    }
+
     fn capacity(&self, right: u64) -> Option<u32> {
         Some(self.facts.room(self.facts.slot(Side::Right, right)?).capacity)
     }
