@@ -434,3 +434,53 @@ fn stays_within_its_memory(batching: Batching, batch_count: u64, lines_of: impl 
     let forecast_bytes = Forecast::of(&*cell, &*measure).need(&*measure).unwrap().reservation_bytes(0);
     assert!((held_bytes as u64..2 * held_bytes as u64).contains(&forecast_bytes), "{held_bytes} of {forecast_bytes}");
 }
+
+#[test]
+fn measure_names() {
+    let mut grid = Lockstep::new(measure(&matching(Batching::Stream), (3, 3), 1));
+    let line = |number: u64| {
+        (Update::insert(0, 0), format!("load {}", number / 5), format!("truck {}", mix(number) % 100_000))
+    };
+    grid.run(Batch(1), &request(true, &Vec::from_iter((0..500_000).map(line))));
+    (2..40).for_each(|batch| drop(grid.run(Batch(batch), &[])));
+    let mut jobs = Vec::from_iter((40..61).map(|batch| {
+        let updates = request(true, &Vec::from_iter((0..100).map(|at| line(500_000 + 100 * batch + at))));
+        let began = std::time::Instant::now();
+        let exchanges = grid.run(Batch(batch), &updates).exchanges;
+        (began.elapsed(), exchanges)
+    }));
+    jobs.sort();
+    println!("MEASURED {:?} {:?}", jobs[0], jobs[10]);
+}
+
+#[test]
+fn measure_old_messages() {
+    FormatVersion(17).applying_to(the_pairs_of_a_fleet_with_a_colliding_name_need_no_message_beyond_the_working_memory);
+}
+
+#[test]
+fn measure_claims() {
+    for (side, has_text_ids, is_lean) in
+        [1, 3, 7, 15, 31].into_iter().flat_map(|it| [(it, false, false), (it, true, false), (it, true, true)])
+    {
+        let figures = [1_024, 1_100].map(|claims_min| {
+            let setup =
+                Setup { seed: 1, grid: Grid::new(side, side), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
+            let definition = Definition { has_text_ids, ..Definition::new("matching", true) };
+            let measure =
+                matching(Batching::Stream).build(&definition, &Layout { claims_min, is_lean, ..Layout::alone(setup) });
+            let inner = roundhouse_rounds::Named::unwrapped(&*measure) as &dyn std::any::Any;
+            let count = inner.downcast_ref::<roundhouse_matching::Matching>().unwrap().claims_per_job_max();
+            (
+                count,
+                measure.empty().cell_bytes >> 10,
+                measure
+                    .typical_need(u64::from(side).pow(2) * 100_000, [u64::from(side) * 10_000; 2])
+                    .unwrap()
+                    .cell_bytes
+                    >> 10,
+            )
+        });
+        println!("MEASURED {side} text {has_text_ids} lean {is_lean}: {figures:?}");
+    }
+}
