@@ -30,7 +30,7 @@ pub use grid::Grid;
 pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, LayoutId, NodeId, Round};
 pub use name::{
-    NAME_BYTES_MAX, NamePiece, NameReader, Naming, PLACING_BITS, Purpose, candidate_id, checked_name, fnv, is_tried,
+    NAME_BYTES_MAX, NamePiece, NameReader, Naming, PLACING_BITS, Purpose, candidate_id, checked_name, fnv,
     leading_csv_field, push_csv_field,
 };
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};

@@ -75,20 +75,7 @@ pub fn fnv(text: &[u8]) -> u64 {
 /// The id that a name gets if those of all earlier attempts belong to other names. That of attempt 0 is its [`fnv`].
 pub fn candidate_id(text: &[u8], attempt: u32) -> u64 {
     let other_bits = || text.iter().fold(attempt.into(), |hash: u64, &byte| mix(hash) ^ u64::from(byte));
-    let first = first_id(text);
-    if attempt == 0 { first } else { (first & PLACING_BITS) | (mix(other_bits()) & !PLACING_BITS) }
-}
-
-/// Whether an attempt is switched on.
-#[allow(clippy::disallowed_methods)]
-pub fn is_tried(name: &str) -> bool {
-    static TRIED: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRY").unwrap_or_default());
-    !TRIED.is_empty() && TRIED.contains(name)
-}
-
-/// The id of attempt 0. A real key would be the graph's own.
-fn first_id(text: &[u8]) -> u64 {
-    if is_tried("keyed") { text.iter().fold(0x5eed, |hash, &byte| mix(hash ^ u64::from(byte))) } else { fnv(text) }
+    if attempt == 0 { fnv(text) } else { (fnv(text) & PLACING_BITS) | (mix(other_bits()) & !PLACING_BITS) }
 }
 
 /// Why a name is given.

@@ -173,19 +173,7 @@ impl Plan {
     }
 
     fn divide(&self, memory_bytes: u64, roles: Roles) -> Budget {
-        let mut budget = Budget::new(memory_bytes, self.cluster.quota_bytes_max, roles, self.has_whole_replicas);
-        if roundhouse_model::is_tried("shares") && roles.worker {
-            let tls_bytes = if self.cluster.keys.is_some() { budget.network_bytes / 3 } else { 0 };
-            let followers_bytes = if roles.gateway { budget.work_bytes / 32 } else { 0 };
-            let state_bytes = if self.has_whole_replicas && roles.log { budget.log_bytes / 5 } else { 0 };
-            budget.network_bytes += tls_bytes;
-            budget.log_bytes += state_bytes;
-            budget.work_bytes -= tls_bytes + followers_bytes + state_bytes;
-            if roundhouse_model::is_tried("views") {
-                budget.work_bytes -= 4 * budget.cell_overhead_bytes;
-            }
-        }
-        budget
+        Budget::new(memory_bytes, self.cluster.quota_bytes_max, roles, self.has_whole_replicas)
     }
 
     /// How one of the first two graphs is run.

@@ -210,35 +210,3 @@ async fn frames_that_make_no_sense_leave_a_node_answering() {
     }
     echo(&a, 1, 10).await.unwrap();
 }
-
-#[tokio::test]
-async fn measure_flood() {
-    for machines in [5u16, 16] {
-        let (b, b_address) = node(1, 1, "127.0.0.1:0").await;
-        let target: std::net::SocketAddr = b_address.parse().unwrap();
-        let mut set = tokio::task::JoinSet::new();
-        for n in 0..2000u16 {
-            set.spawn(async move {
-                loop {
-                    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-                    socket.set_zero_linger().unwrap();
-                    socket.bind(([127, 31, 0, 1 + (n % machines) as u8], 0).into()).unwrap();
-                    if let Ok(mut it) = socket.connect(target).await {
-                        _ = it.read_to_end(&mut Vec::new()).await;
-                    }
-                }
-            });
-        }
-        let start = std::time::Instant::now();
-        let mut seen = Vec::new();
-        for (id, at) in [(2, 1), (3, 6), (4, 12), (5, if machines > 64 { 38 } else { 0 })] {
-            sleep(Duration::from_secs(at).saturating_sub(start.elapsed())).await;
-            let (a, _) = node(1, id, "127.0.0.1:0").await;
-            a.net().learn(b.id(), &b_address);
-            let began = std::time::Instant::now();
-            let ok = echo(&a, 1, 1).await.is_ok();
-            seen.push((at, ok, began.elapsed().as_millis()));
-        }
-        println!("FLOOD {machines}: {seen:?}");
-    }
-}

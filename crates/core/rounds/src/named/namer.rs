@@ -1,6 +1,6 @@
 //! From a request's updates by name to updates by number, each after the namings that it needs.
 
-use roundhouse_model::{NAME_BYTES_MAX, Naming, Purpose, Update, candidate_id, checked_name, mix};
+use roundhouse_model::{NAME_BYTES_MAX, Naming, Purpose, Update, candidate_id, checked_name, fnv, mix};
 
 /// It remembers about a name for so many bytes of a request, within these bounds.
 const BODY_BYTES_PER_SLOT: usize = 256;
@@ -63,10 +63,10 @@ impl Namer {
             self.forget();
         }
         let last = &self.slots[self.last_src];
-        update.src = if last.has(is_right, src) { last.id } else { candidate_id(src, 0) };
+        update.src = if last.has(is_right, src) { last.id } else { fnv(src) };
         self.last_src = self.name([is_right, false], admits, update.src, src, sink)?;
         if update.op.is_on_edge() {
-            update.dst = candidate_id(dst, 0);
+            update.dst = fnv(dst);
             if !self.has_sides && update.dst == update.src {
                 return self.push_colliding(update, [src, dst], sink);
             }

@@ -183,10 +183,10 @@ impl Table {
             bytes.reserve_exact(len + start / 8);
         }
         bytes.extend(id.to_le_bytes());
-        bytes.extend([0, 0, 0, 0, IS_ALIAS * u8::from(id != fnv(text)), text.len() as u8]);
+        bytes.extend([0, 0, 0, 0, IS_ALIAS * u8::from(attempt > 0), text.len() as u8]);
         bytes.extend_from_slice(text);
         index.insert_unique(hash, start as u32, |&start| coin.toss(Entry::at(bytes, start as usize).id()));
-        *alias_count += usize::from(id != fnv(text));
+        *alias_count += usize::from(attempt > 0);
     }
 
     /// What stands for the vertex `id` in digests.

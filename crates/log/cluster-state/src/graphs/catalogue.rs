@@ -180,9 +180,6 @@ impl ClusterState {
         match workers.map(|node| node.memory_bytes).min().unwrap_or(USUAL_MEMORY_BYTES) {
             _ if is_capped || !self.has_format_16() => 0,
             TICK_MEMORY_BYTES.. if self.format() >= FormatVersion(17) => TICK_CLAIMS_MIN,
-            USUAL_MEMORY_BYTES.. if self.format() >= FormatVersion(18) && roundhouse_model::is_tried("tick") => {
-                TICK_CLAIMS_MIN
-            }
             USUAL_MEMORY_BYTES.. => USUAL_CLAIMS_MIN,
             _ => IMPORTED_CLAIMS_MAX,
         }

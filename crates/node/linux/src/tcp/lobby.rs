@@ -59,9 +59,7 @@ impl<T> Lobby<T> {
             Some(in_crowd) => in_crowd,
             None if now < oldest.since + TURN => return Err(Full),
             None => {
-                if !roundhouse_model::is_tried("unmended") && self.missed.len() < ADDRESSES_MAX
-                    || self.missed.contains_key(&oldest.address)
-                {
+                if self.missed.len() < ADDRESSES_MAX || self.missed.contains_key(&oldest.address) {
                     *self.missed.entry(oldest.address).or_default() += 1;
                 }
                 0
