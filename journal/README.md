@@ -24,6 +24,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [facts-and-timelines](facts-and-timelines.md) | saving facts apart from the method. Built in part |
 | [old-methods](old-methods.md) | opening old folders without the old methods |
 | [build](build.md) | a release build in under a minute and a half, and the order of CI |
+| [eased-tests](eased-tests.md) | which eased tests got their cases back, and which did not |
 
 | the matching | |
 |---|---|

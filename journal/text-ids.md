@@ -46,7 +46,7 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
   A name that the request has just used is not repeated. Deletes and claims carry theirs too, or they could hit the vertex that they collide with.
 - **Ids.** The cells of a line hear the same names in the same order, so they give them the same ids without a message. A name's id is its FNV-1a, which makes the
   measure's digests the contract's for free. A name whose FNV-1a is taken gets an alias with the same low 32 bits, and only those bits choose a cell.
-  While a graph has an alias, three more exchanges after each job correct the digests. With keyed ids every job would need them.
+  While a graph has an alias, two more exchanges after each job (three in format 17) correct the digests. With keyed ids every job would need them.
 - **Freeing.** Each job opens with one exchange, in which the cells of a line send a bit for each name of some shards. A name that none uses goes.
   For a matching the bits ride on its own first messages. At first they had an exchange of their own, in which an edge's cell also told the others a claim's true ids. That made five hops of freshness seven.
   But a cell needs the true id only of the end that is in its own line, and it has that name itself.

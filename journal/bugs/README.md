@@ -460,7 +460,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [unread-tokens-are-refused](unread-tokens-are-refused.md) | A gateway that could not read its tokens refused valid ones for good |
 | [claims-wait-behind-bulk-writes](claims-wait-behind-bulk-writes.md) | Lists of claims and small writes waited behind another graph's bulk writes |
 | [slow-subscribers-stop-a-fast-one](slow-subscribers-stop-a-fast-one.md) | Slow subscribers stopped a fast one, and a short pause cut half of them off. **Fixed in part** |
-| [nodes-trust-their-network](nodes-trust-their-network.md) | A flood from many addresses delays connections between nodes. **Open** |
+| [nodes-trust-their-network](nodes-trust-their-network.md) | A flood from many addresses delays connections between nodes. **Fixed in part** |
 | [paused-subscribers-fill-the-disk](paused-subscribers-fill-the-disk.md) | Paused subscribers filled the disk, and the log stopped |
 | [removed-names-are-slow-to-send](removed-names-are-slow-to-send.md) | With text ids, removals cost subscribers ten times what insertions do. **Open** |
 
@@ -638,6 +638,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [capacities-fill-the-disks](capacities-fill-the-disks.md) | Inserts left no space for the pairs that a large capacity adds, so the cells failed amid the deletes |
 | [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues pile cells onto disks that have space for one each. **Open** |
 | [passing-507-in-a-manual-batch](passing-507-in-a-manual-batch.md) | The charge for unsaved updates gave 507 where only a close could bring a checkpoint; it still can within one batch. **Open** |
+| [old-upgrade-withdraws-results](old-upgrade-withdraws-results.md) | After an upgrade from 0.3.0 or earlier, old results answer 410, and so do plain reads under an open manual batch. **Open** |
 
 | moves, growth and room | |
 |---|---|

@@ -30,6 +30,8 @@ with three different positions of 4 KiB each, and three batches of 240,000 delet
 | Lower the caps on such nodes | Both are promised by the released documents |
 | Share equal positions among the three copies | It would pass the test, whose sources never move, and leave the worst case as it is |
 
+The first was later [built, among other shares](memory-without-a-share.md), and taken back with them.
+
 `a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica` is expected to fail.
 
 The smaller cap [at first stalled very many busy graphs](busy-graphs-use-up-results.md).

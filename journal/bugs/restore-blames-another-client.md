@@ -13,4 +13,6 @@
 **What is left.** It still cannot go on from such a graph. A log node of 0.2.0 keeps no mark, and the graph's contents cannot stand in for one: an edge that
 another client has deleted looks like one that was not sent yet. Sending it all again, as 0.2.0 does, would undo that acknowledged delete.
 
-**Test.** `a_refusal_blames_no_client_while_the_cluster_keeps_no_marks` in `backup`. `a_graph_shows_that_only_a_restore_has_written_to_it_under_format_15` in `cluster-state` is expected to fail.
+No cluster has run format 15 since 0.4.0, so that message and its tests are deleted.
+
+**Test.** `a_graph_shows_that_only_a_restore_has_written_to_it` in `cluster-state`.
