@@ -1,5 +1,5 @@
 # No image is published. Build one from the repository's Dockerfile, and push it to your own registry.
-image: roundhouse:0.4.0
+image: roundhouse:0.5.0
 imagePullSecrets: []
 
 # Values of the label `zoneLabel` on your machines. With three or more, the cluster goes on without any one of them.

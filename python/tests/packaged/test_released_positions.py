@@ -14,7 +14,7 @@ from test_kafka_model import broker as broker
 from test_postgres import postgres as postgres
 
 
-@pytest.fixture(params=["0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0"])
 def positions(request: pytest.FixtureRequest) -> Any:
     return json.loads(Path(__file__).with_name(f"positions-{request.param}.json").read_text())
 

@@ -746,3 +746,24 @@ fn jobs_of_format_17_replay_to_the_pairs_claims_and_scores_that_were_published()
 fn jobs_of_blocks_replay_to_the_pairs_and_claims_that_were_published() {
     replays_to_its_answers("0.4.0/booked_in_blocks");
 }
+
+#[test]
+fn folders_of_format_18_open_whole() {
+    for story in ["single", "manual", "grid", "importing"] {
+        opens_whole(&format!("0.5.0/{story}"));
+    }
+}
+
+#[test]
+fn all_kinds_of_graph_of_format_18_outlast_a_salvage_a_start_and_a_restore() {
+    for (story, part) in [("varied", "offers insert,7,100"), ("booked", " claim,é2011,é3011,7")] {
+        let lines = outlasts_a_salvage_a_start_and_a_restore(&format!("0.5.0/{story}"));
+        assert!(lines.iter().any(|line| line.contains(part)), "the backup lacks {part}");
+    }
+}
+
+#[test]
+fn jobs_of_format_18_replay_to_what_was_published_with_the_filter_and_without() {
+    replays_to_its_answers("0.5.0/booked");
+    replays_to_its_answers("0.5.0/booked_behind_the_filter");
+}
