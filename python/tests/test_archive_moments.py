@@ -203,3 +203,38 @@ def test_every_batch_has_the_sources_that_come_and_go_without_updates(
             raise LookupError(batch)
         assert urllib3.request("GET", f"{url}/copy/sources/feed").json().get("position") == position
         client.drop_graph("copy")
+
+
+def test_no_batch_has_the_sources_of_a_later_one_without_updates(cluster: Cluster, tmp_path: Path) -> None:
+    client, place, url = cluster.client(), tmp_path / "archive", f"http://{cluster.nodes[0]['http']}/v1/graphs"
+    expected: dict[int, list[str | None]] = {}
+
+    def write(name: str, version: int, position: str, body: str = "") -> int:
+        target = f"{url}/city/updates?source={name}&source_version={version}&source_position={position}"
+        return int(urllib3.request("POST", target, body=body, headers={"content-type": "text/csv"}).json()["position"])
+
+    def expect(*positions: str | None) -> None:
+        expected[client.matching(after=client.insert("compat", [(len(expected), 1)])).batch] = list(positions)
+
+    client.create_graph("city")
+    with following(cluster, place) as follower:
+        follower.stop()
+        write("feed", 0, "old", "insert,1,1")
+        expect("old", None)
+        assert urllib3.request("DELETE", f"{url}/city/sources/feed").status == 200
+        expect(None, None)
+        write("feed", 0, "new")
+        expect("new", None)
+        version = write("other", 0, "first")
+        expect("new", "first")
+        version = write("other", version, "second")
+        expect("new", "second")
+        write("other", version, "third")
+        last = client.matching(after=client.insert("compat", [(99, 1)])).batch
+        follower.start()
+        follower.reach(last)
+    for batch, positions in expected.items():
+        assert b"lack" not in cluster.run("restore", place, "--graph=city", "--as=copy", "--batch", batch).stderr
+        sources = [urllib3.request("GET", f"{url}/copy/sources/{name}").json() for name in ("feed", "other")]
+        assert [source.get("position") for source in sources] == positions
+        client.drop_graph("copy")

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -230,17 +231,39 @@ def test_a_migration_that_rewrites_the_weights_brings_no_edge_back_that_a_client
         raise LookupError("its row is copied again")
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/attached-table-is-copied-again.md")
+PARENT = "CREATE TABLE parent (LIKE edges) PARTITION BY RANGE (src)"
+ATTACH, DETACH = "ALTER TABLE parent ATTACH PARTITION edges DEFAULT", "ALTER TABLE parent DETACH PARTITION edges"
+
+
+@pytest.mark.parametrize("moves", [(ATTACH, DETACH), (DETACH, ATTACH)])
 def test_attaching_the_table_itself_applies_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, moves: tuple[str, str]
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5); {PARENT}; {ATTACH * (moves[0] == DETACH)}")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    await_weights(client, postgres)
+    client.delete("berlin", [(1, 1)])
+    for row, move in enumerate(moves, 2):
+        postgres.sql(move)
+        postgres.sql(f"INSERT INTO edges VALUES ({row}, {row}, 6)")
+        eventually("the new row", partial(lambda it: client.edges("left", it, graph="berlin").degree, row))
+    assert "copied again" not in connector.output and not client.edges("left", 1, graph="berlin").degree
+
+
+def test_weights_that_changed_while_it_was_away_from_its_published_parent_are_copied(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     client.create_graph("berlin", "matching", weighted=True)
-    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
-    postgres.sql("CREATE TABLE parent (LIKE edges) PARTITION BY RANGE (src)")
-    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5); {PARENT}; {ATTACH}")
+    postgres.sql("CREATE PUBLICATION family FOR TABLE parent")
+    flags = feeding(postgres, "--graph", "berlin", "--publication", "family")
+    connector = connect(cluster, *flags)
     await_slot(postgres)
-    postgres.sql("ALTER TABLE parent ATTACH PARTITION edges DEFAULT")
-    postgres.sql("INSERT INTO edges VALUES (2, 2, 6)")
     await_weights(client, postgres)
-    if "copied again" in connector.output:
-        raise LookupError(connector.output)
+    stop(connector, postgres)
+    for statement in (DETACH, "UPDATE edges SET weight = 9", ATTACH):
+        postgres.sql(statement)
+    connect(cluster, *flags)
+    await_weights(client, postgres)

@@ -79,7 +79,7 @@ pub struct GraphNotes {
     pub drops: Vec<(String, Batch, Batch)>,
     /// Where its sources stood at the end of the last listed batch, or else their names.
     pub positions: Result<Positions, Vec<String>>,
-    /// The sources that the listed batches have created or deleted without updates, as at each batch's end. Some may be forgotten.
+    /// The sources that the listed batches have created, moved or deleted without updates, as at each batch's end. Some may be forgotten.
     #[serde(with = "Since::<18>")]
     pub turns: Vec<(Batch, SourceMoves)>,
 }

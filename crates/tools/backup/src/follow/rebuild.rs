@@ -256,17 +256,13 @@ impl Gathered<'_> {
         Ok((makings.store_unpublished(draft, contents, bookings, positions, disk).await?, claims))
     }
 
-    /// Where the sources stood, if that is known of a batch at which the graph was the same, or else their names.
+    /// Where the sources stood, if that is known, or else their names.
     fn positions_at(&self, batch: Batch) -> Result<Positions, Vec<String>> {
         let (earlier, later) = self.positions.split_at(self.positions.partition_point(|it| it.0 < batch));
-        let is_same = |it: &&(Batch, _)| self.run_count(it.0) == self.run_count(batch);
-        let mut same = later.iter().take_while(is_same).chain(earlier.iter().rev().take_while(is_same));
-        let moved = self.moved_positions(batch);
-        // A source may have been forgotten since, which takes no update.
-        let has_all = |known: &Positions| moved.iter().flat_map(Positions::keys).all(|name| known.contains_key(name));
-        if let Some(known) = same.find_map(|(at, known)| known.clone().ok().filter(|it| *at == batch || has_all(it))) {
-            return Ok(known);
+        if let Some((_, Ok(known))) = later.first().filter(|it| it.0 == batch) {
+            return Ok(known.clone());
         }
+        let moved = self.moved_positions(batch);
         let names =
             |it: &(Batch, Result<Positions, _>)| it.1.clone().map_or_else(|names| names, |it| it.into_keys().collect());
         // The archive may have missed a request without updates that created or deleted a source, on either side of `batch`.
@@ -282,6 +278,17 @@ impl Gathered<'_> {
         };
         if let Some(moved) = moved.as_ref().filter(|moved| later.first().is_some_and(|next| leads_to(moved, next))) {
             return Ok(moved.clone());
+        }
+        // Failing that, another batch must do, if the graph was the same at it, and no source is known to have moved between.
+        let is_same = |&&(at, _): &&(Batch, _)| {
+            let between = |it: &(Batch, _)| at.min(batch) < it.0 && it.0 <= at.max(batch);
+            self.run_count(at) == self.run_count(batch) && !self.moves.iter().any(between)
+        };
+        let mut same = later.iter().take_while(is_same).chain(earlier.iter().rev().take_while(is_same));
+        // A source may have been forgotten since, which takes no update.
+        let has_all = |known: &Positions| moved.iter().flat_map(Positions::keys).all(|name| known.contains_key(name));
+        if let Some(known) = same.find_map(|(_, known)| known.clone().ok().filter(has_all)) {
+            return Ok(known);
         }
         let around = earlier.last().into_iter().chain(later.first()).flat_map(names);
         let names = Vec::from_iter(around.chain(moved.into_iter().flat_map(Positions::into_keys)));

@@ -246,6 +246,9 @@ impl Reader {
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         doubts.has_new_rows |= self.has_lost_part;
         doubts.has_new_weights |= self.has_lost_part && self.table.has_weights();
+        if doubts.has_moved && self.table.has_weights() {
+            doubts.has_new_weights |= !self.table.is_published_itself(sql, &self.publication).await?;
+        }
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
         doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
         if doubts != Doubts::default() {

@@ -15,18 +15,20 @@ use crate::inward::IDLE_TICK;
 /// As `parts`, the table `$1` and its partitions. The version of one changes if it is attached anew, or was unlogged for a while.
 ///
 /// Only its file shows the latter, and that changes for other reasons too. But one that a publication names cannot be unlogged.
+/// The *inner* version is the same, but does not change if the table `$1` itself is attached.
 /// A part is *native* if it was made as one, and has its first file. All its rows have then come by the stream.
 const PARTS: &str = "
-    parts (oid, relfilenode, version, is_native) AS (SELECT oid, relfilenode, concat_ws(' ', oid, i.xmin,
-            coalesce((SELECT min(oid) FROM pg_publication_rel WHERE prrelid = c.oid), relfilenode)),
+    parts (oid, relfilenode, version, inner_version, is_native) AS (SELECT oid, relfilenode, concat_ws(' ', oid, i.xmin, logging),
+            concat_ws(' ', oid, CASE WHEN oid <> $1 THEN i.xmin END, logging),
             relfilenode IN (0, oid) AND i.xmin = (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1)
-        FROM pg_class c JOIN tree USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid)";
+        FROM pg_class c JOIN tree USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid,
+            LATERAL (SELECT coalesce(min(r.oid), relfilenode) FROM pg_publication_rel r WHERE prrelid = c.oid) l (logging))";
 
 /// The stamp of the table `$1`, whose ends are the columns `$2`, and whose weight is in `$3`. Then the sum of the versions of
 /// the parts up to the number `$4`.
 ///
 /// Then the parts after that number, unless all of them are native. Then the sum of the versions of the other columns.
-/// Last, [`Stamp::order`] and [`Stamp::spelling`].
+/// Then [`Stamp::order`] and [`Stamp::spelling`]. Last, the sums of the inner versions, of all parts and of those up to `$4`.
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -42,7 +44,9 @@ const STAMP: &str = "
             FILTER (WHERE attnum = ANY ($2)) THEN ''
         ELSE hashtextextended(concat_ws(' ', (SELECT sum(hashtext(concat(oid, ' ', xmin))) FROM pg_enum), (
             SELECT string_agg(current_setting(name), ' ')
-            FROM unnest('{TimeZone, DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary}'::text[]) name)), 0)::text END
+            FROM unnest('{TimeZone, DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary}'::text[]) name)), 0)::text END,
+        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts),
+        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts WHERE oid <= $4)
     FROM pg_attribute WHERE attrelid = $1";
 
 /// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
@@ -71,6 +75,9 @@ pub struct Stamp {
     /// The sum of the versions of its parts, and the greatest of their numbers. A new partition has a greater one.
     parts: String,
     last_part: u32,
+    /// The sum of their inner versions. Release 0.4.0 has saved none.
+    #[serde(default)]
+    inner_parts: String,
     /// The indexes that keep two rows from being one edge.
     keys: Vec<u32>,
 }
@@ -87,6 +94,8 @@ pub struct Doubts {
     pub has_new_rows: bool,
     /// Rows that are in no change may have other weights. A trade of names misleads only the changes.
     pub has_new_weights: bool,
+    /// The table itself has been attached or detached, which matters if it is published only through a parent.
+    pub has_moved: bool,
     /// No one unique index was there all the time, so an edge may have had two rows.
     pub has_new_key: bool,
 }
@@ -103,7 +112,9 @@ impl Stamp {
         let altered_count = now.columns().zip(self.columns()).filter(|(new, old)| new != old).count();
         let may_have_traded = altered_count > 1 && (&now.ends, &now.weight) != (&self.ends, &self.weight);
         let is_rewritten = now.files != self.files;
-        let has_lost_part = row.get::<_, &str>(7) != self.parts;
+        let has_other_parts = row.get::<_, &str>(7) != self.parts;
+        let has_moved = has_other_parts && !self.inner_parts.is_empty() && row.get::<_, &str>(13) == self.inner_parts;
+        let has_lost_part = has_other_parts && !has_moved;
         let mut has_other_rows = has_lost_part || (is_rewritten && now.ends != self.ends);
         if let (false, Some(newcomers)) = (has_other_rows, row.get::<_, Option<Vec<u32>>>(8)) {
             let has_rows = "SELECT EXISTS (SELECT FROM unnest($1::oid[]) part WHERE pg_relation_size(part) > 0)";
@@ -112,8 +123,9 @@ impl Stamp {
         let doubts = Doubts {
             is_restarted: now.started != self.started,
             has_new_ends: now.ends != self.ends || now.spelling != self.spelling,
-            has_new_rows: has_other_rows || may_have_traded,
+            has_new_rows: has_other_rows || may_have_traded || has_moved,
             has_new_weights: table.has_weights() && (has_other_rows || (is_rewritten && now.weight != self.weight)),
+            has_moved,
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))
@@ -153,6 +165,7 @@ impl Stamp {
                 spelling: row.get(11),
                 parts,
                 last_part,
+                inner_parts: row.get(12),
                 keys,
             },
             row,

@@ -79,6 +79,13 @@ const PUBLISHES_ALL: &str = "
         WHERE t.pubname = $1 AND c.oid = $2 AND to_jsonb(t) ->> 'rowfilter' IS NULL)
     FROM pg_publication WHERE pubname = $1";
 
+/// Whether the publication `$1` has all tables, the table `$2` or its schema, and so would have it without its parents.
+const PUBLISHES_ITSELF: &str = "
+    SELECT EXISTS (SELECT FROM pg_publication p, pg_class c WHERE pubname = $1 AND c.oid = $2 AND (puballtables OR EXISTS (
+        SELECT FROM pg_depend entry JOIN pg_depend way USING (classid, objid)
+        WHERE entry.refclassid = p.tableoid AND entry.refobjid = p.oid
+            AND (way.refclassid, way.refobjid) IN ((c.tableoid, c.oid), ('pg_namespace'::regclass::oid, relnamespace)))))";
+
 /// The transactions that have written to the table `$1`, and have not ended for all to see.
 const WRITERS: &str = "
     SELECT ARRAY(SELECT virtualtransaction FROM pg_locks JOIN tree ON relation = oid
@@ -313,6 +320,11 @@ impl Table {
     ) -> Result<Option<String>> {
         let query = format!("{TREE} {TO_LOG_OLD_ENDS}");
         Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished, &publication]).await?.get(0))
+    }
+
+    /// Whether `publication` has its changes also while it is detached.
+    pub async fn is_published_itself(&self, sql: &Client, publication: &str) -> Result<bool> {
+        Ok(sql.query_one(PUBLISHES_ITSELF, &[&publication, &self.oid]).await?.get(0))
     }
 
     /// Makes sure that `publication` has this table, and creates it if there is none.
