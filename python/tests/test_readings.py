@@ -11,6 +11,7 @@ from typing import Any
 import networkx
 import numpy
 import pandas
+import pyarrow
 import pytest
 import scipy.sparse
 from conftest import Cluster, Start, eventually
@@ -329,6 +330,37 @@ def test_long_rows_that_go_both_ways_are_one_request(cluster: Cluster) -> None:
     ):
         client.insert("g", network)
     assert writes.count("POST") == 1
+
+
+@pytest.mark.parametrize("kind", ["network", "one_way", "closed_ways", "names"])
+def test_no_request_has_one_way_of_a_row_without_the_other(cluster: Cluster, kind: str) -> None:
+    def note(method: str, _path: str, body: bytes, status: int | None) -> None:
+        if method == "POST" and status == 200:
+            requests.append(pyarrow.ipc.open_stream(body).read_all().to_pylist())
+
+    requests: list[list[dict[str, Any]]] = []
+    ids = [f"{it:036}x" if kind == "names" else it for it in range(30_001)]
+    rows = pandas.DataFrame({"src": ids[:-1], "dst": ids[1:], "length": 2, "oneway": numpy.arange(30_000) % 7 == 0})
+    # A later row gives a street another length.
+    rows = pandas.concat([rows, rows[1:2].assign(length=3)], ignore_index=True)
+    cluster.client().create_graph("g", "betweenness", directed=True, ids="text" if kind == "names" else None)
+    expected = {(src, dst): ("insert", length) for src, dst, length, _ in rows.itertuples(index=False)}
+    with proxied(cluster.nodes[0]["http"], note) as url, Client([url]) as client:
+        if kind == "network":
+            network = networkx.from_pandas_edgelist(rows.rename(columns={"length": "weight"}), "src", "dst", "weight")
+            client.insert("g", network)
+        else:
+            closed_ways: Any = "delete" if kind == "closed_ways" else "keep"
+            client.insert("g", rows, one_way="oneway", closed_ways=closed_ways, repeats="last")
+    for src, dst, length, is_one_way in rows.itertuples(index=False):
+        if kind == "network" or not is_one_way:
+            expected[dst, src] = ("insert", length)
+        elif kind == "closed_ways":
+            expected[dst, src] = ("delete", None)
+    found = {(it["src"], it["dst"]): (it.get("op", "insert"), it["weight"]) for each in requests for it in each}
+    assert found == expected and len(requests) > 2
+    places = {(it["src"], it["dst"]): place for place, each in enumerate(requests) for it in each}
+    assert all(places.get((dst, src), place) == place for (src, dst), place in places.items())
 
 
 def test_a_zero_that_a_sparse_array_stores_removes_its_pair(client: Client) -> None:

@@ -23,7 +23,7 @@ _BODY_BYTES_MAX = 2**20
 def bodies_of(updates: pa.Table, row_count: int | None = None) -> tuple[tuple[bytes, ...], int]:
     """The requests for `updates`, and how many each has but the last.
 
-    The caller's `row_count` is less than theirs if some rows go both ways.
+    The caller's `row_count` is given if a row may go both ways. No request then has one way without the other.
     """
     texts = [updates[end] for end in ("src", "dst") if end in updates.column_names and updates[end].type == pa.string()]
     more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
@@ -31,13 +31,27 @@ def bodies_of(updates: pa.Table, row_count: int | None = None) -> tuple[tuple[by
     if row_count is not None and row_count <= rows < len(updates):
         # Long ids cannot fit twice, and no way of calling would mend that.
         rows = len(updates) if len(_encoded(updates)) <= _BODY_BYTES_MAX else rows
+    step = 1
+    if row_count is not None and len(updates) > rows:
+        updates, step = _in_pairs(updates), 2
     while True:
+        rows -= rows % step if len(updates) > rows else 0
         bodies = tuple(_encoded(updates.slice(at, rows)) for at in range(0, len(updates), rows))
         if all(len(body) <= _BODY_BYTES_MAX for body in bodies):
             return bodies, rows
-        if len(bodies) == 1 or rows == 1:
+        if len(bodies) == 1 or rows < 2 * step:
             raise ValueError("these updates take over 1 MiB, and so cannot be one atomic request: send them in parts")
         rows //= 2
+
+
+def _in_pairs(updates: pa.Table) -> pa.Table:
+    """The last update of each direction. Those whose way back has one too come first, each beside that."""
+    ends = updates.select(["src", "dst"]).append_column("at", pc.indices_nonzero(pa.repeat(True, len(updates))))
+    last = ends.group_by(["src", "dst"], use_threads=False).aggregate([("at", "max")])
+    low, high = pc.min_element_wise(last["src"], last["dst"]), pc.max_element_wise(last["src"], last["dst"])
+    routes = pa.table([low, high, last["at_max"]], ["low", "high", "at"]).group_by(["low", "high"], use_threads=False)
+    ways = routes.aggregate([("at", "list"), ("at", "count")]).sort_by([("at_count", "descending")])
+    return updates.take(pc.list_flatten(ways["at_list"]))
 
 
 def media_type(body: bytes) -> str:

@@ -309,8 +309,8 @@ class Written(NamedTuple):
     table: pa.Table
     are_callers_rows: bool
     """Whether each row is one of those updates, in order."""
-    row_count: int
-    """How many rows there were. A vertex without an edge is one too."""
+    row_count: int | None
+    """How many rows there were, if one may go both ways. A vertex without an edge is one too."""
 
 
 def edge_updates(
@@ -343,16 +343,17 @@ def edge_updates(
                 raise ValueError(f"{rows.weights.names[0]!r} is missing at position {at}, which is an insert")
     ensure_none_unknown(rows.unknown)
     if rows.op is None:
-        return Written(table, True, len(table))
+        return Written(table, True, None)
     if rows.repeats == "sum" and weights is None and len(table) and definition().weighted:
         raise ValueError("repeats='sum' has no weights to add up. To count rows, give each the weight 1")
-    lengths, row_count = {len(table)}, len(table) if rows.unspread_count is None else rows.unspread_count
+    is_two_way = rows.is_two_way and definition().directed
+    lengths, row_count = {len(table)}, len(table) if is_two_way else rows.unspread_count
     loops = pc.equal(table["src"], table["dst"])
     if (count := pc.sum(loops).as_py()) and definition().measure != "matching":
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
         lengths.add(len(table))
-    if rows.is_two_way and definition().directed:
+    if is_two_way:
         back = table.rename_columns(["dst", "src", *table.column_names[2:]]).select(table.column_names)
         table = pa.concat_tables([table, back])
         lengths.add(len(table))
@@ -364,7 +365,8 @@ def edge_updates(
     # Scores are shares of all pairs of vertices, so those without an edge must be in the graph too.
     if rows.op == "insert" and lone and definition().measure == "betweenness":
         vertices = lone(definition)
-        return Written(_followed_by(table, "insert_vertex", vertices), False, row_count + len(vertices))
+        row_count = None if row_count is None else row_count + len(vertices)
+        return Written(_followed_by(table, "insert_vertex", vertices), False, row_count)
     if rows.closed and rows.closed_ways != "keep" and len(closed := rows.closed(definition)):
         closed = closed.filter(pc.not_equal(closed["src"], closed["dst"]))
         if rows.closed_ways == "delete":

@@ -3,6 +3,7 @@
 import json
 import math
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -151,24 +152,33 @@ def test_deletes_overtake_although_a_copy_is_due_before_them(
     eventually("the new weights", lambda: client.matching(graph="g").graph_digest == wanted)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/feed-stuck-at-a-quota.md")
+STUCK = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/feed-stuck-at-a-quota.md")
+
+
+@pytest.mark.parametrize("row_count", [1_000, pytest.param(7_000, marks=STUCK)])
 def test_one_transaction_may_set_more_weights_than_a_quota_has_room_for_edges(
-    cluster: Cluster, postgres: Postgres, connect: Connect
+    cluster: Cluster, postgres: Postgres, connect: Connect, row_count: int
 ) -> None:
     (client := cluster.client()).create_graph("g", weighted=True, max_bytes=4 << 20)
-    postgres.sql(f"{EDGES}; {rows(1, 1_000)}; ALTER TABLE edges ADD weight int DEFAULT 1")
+    postgres.sql(f"{EDGES}; {rows(1, row_count)}; ALTER TABLE edges ADD weight int DEFAULT 1")
     connector = connect(cluster, *feeding(postgres, "--graph", "g"))
-    eventually("the rows", lambda: client.matching(graph="g").edges == 1_000)
-    count = connector.output.count("still full")
-    postgres.sql("UPDATE edges SET weight = weight + 1;" * 14)
-    eventually(
-        "an outcome", lambda: client.matching(graph="g").weight > 1_000 or connector.output.count("still full") > count
-    )
-    if client.matching(graph="g").weight <= 1_000:
+    eventually("the rows", lambda: client.matching(graph="g").edges == row_count)
+    count, times = connector.output.count("still full"), 14_000 // row_count
+    postgres.sql("UPDATE edges SET weight = weight + 1;" * times)
+
+    def weight() -> float:
+        return client.matching(graph="g").weight
+
+    eventually("an outcome", lambda: weight() > row_count or connector.output.count("still full") > count)
+    # It tries a smaller request a second after it has given up on the whole.
+    deadline = time.monotonic() + 10
+    eventually("that", lambda: weight() > row_count or time.monotonic() > deadline)
+    if weight() == row_count:
         raise LookupError(connector.output)
+    assert weight() == row_count * (1 + times)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/feed-stuck-at-a-quota.md")
+@STUCK
 def test_a_delete_makes_room_although_its_transaction_also_inserts(
     gate: Gate, postgres: Postgres, connect: Connect
 ) -> None:

@@ -38,8 +38,9 @@ impl Source {
     ) -> Result<(Batch, Arc<Placement>, Vec<LayoutId>)> {
         let batch = self.close_for_all(chosen, true).await?;
         let (mut placement, mut unsaved) = (self.log.ask(&GetPlacement, self.patience).await?, Vec::new());
+        let leaving = Vec::from_iter(placement.migrations.iter().map(|it| it.from));
         for (&id, part) in &mut Arc::make_mut(&mut placement).measures {
-            if !self.is_wanted(&part.graph, Some(batch)) {
+            if !self.is_wanted(&part.graph, Some(batch)) || leaving.contains(&id) {
                 continue;
             }
             let is_known = chosen.iter().any(|&(known, _)| known == id);

@@ -7,11 +7,11 @@ use anyhow::Result;
 use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::read_graph;
 use roundhouse_environment::Disk;
-use roundhouse_model::{CellId, LaneSet, Op, Update};
+use roundhouse_model::{CellId, Grid, LaneSet, Op, Records, RecordsBuilder, Update};
 use roundhouse_protocol::Positions;
-use roundhouse_rounds::{Cell, Measure};
+use roundhouse_rounds::{Cell, Measure, Named};
 use roundhouse_store::checkpoint::{self, SavedCell};
-use roundhouse_store::{Runs, RunsBuilder};
+use roundhouse_store::{Runs, RunsBuilder, export};
 
 use crate::archive::{Draft, Parts, Series};
 use crate::bookings::Bookings;
@@ -31,6 +31,28 @@ pub(crate) struct Makings<'a> {
     /// In the order of the cells, or none.
     pub checkpoints: Vec<Copied>,
     pub updates: Runs,
+}
+
+/// `updates` with the lanes of `measure`. They may have been tagged for another layout.
+pub(crate) fn tagged(measure: &dyn Measure, updates: impl Iterator<Item = Update>) -> Records {
+    let mut records = RecordsBuilder::default();
+    updates.for_each(|update| records.push(measure.lane(&update), update));
+    records.finish()
+}
+
+/// Adds to `runs` what the cells of `measure` have exported for those of `grid`.
+pub(crate) fn push_export(runs: &mut Runs, files: &[Copied], measure: &dyn Measure, grid: Grid) -> Result<()> {
+    // A name may be in a later file than its edges, so all names are taken first.
+    let passes = &[true, false][usize::from(Named::of(measure).is_none())..];
+    for (&wants_names, (which, file)) in passes.iter().flat_map(|pass| std::iter::repeat(pass).zip(files)) {
+        for cell in grid.cells() {
+            for records in export::records(&**file, *which, cell)? {
+                let is_wanted = |update: &Update| (update.op == Op::Name) == wants_names;
+                runs.push(&tagged(measure, records?.iter().flat_map(|it| it.updates()).filter(is_wanted)))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Makings<'_> {

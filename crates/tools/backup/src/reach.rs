@@ -144,7 +144,8 @@ impl Source {
         let placement = self.log.ask(&GetPlacement, self.patience).await?;
         for (id, LayoutPlacement { graph, .. }) in &placement.measures {
             let is_left_out = self.is_wanted(graph, Some(batch)) && chosen.iter().all(|(known, _)| known != id);
-            ensure!(!is_left_out, Missed(format!("the new graph {}", graph.name)));
+            let is_leaving = placement.migration_from(*id).is_some();
+            ensure!(!is_left_out || is_leaving, Missed(format!("the new graph {}", graph.name)));
         }
         Ok(())
     }

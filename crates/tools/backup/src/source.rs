@@ -16,6 +16,12 @@ const LISTS_ADDRESSES: FormatVersion = FormatVersion(18);
 
 /// A graph that the backup has to hold.
 pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
+
+/// The layout whose stable checkpoint a `chosen` graph is made from. In a move, that is the one which it is leaving.
+pub(crate) fn base_of<'a>(placement: &'a Placement, chosen: Chosen<'a>) -> Chosen<'a> {
+    placement.migration_to(chosen.0).map_or(chosen, |it| (it.from, &placement.measures[&it.from]))
+}
+
 /// A running cluster, as one of its nodes would see it.
 #[derive(Clone)]
 pub struct Source {
@@ -59,10 +65,10 @@ impl Source {
         Ok(self.kind(graph)?.build(&graph.definition, &graph.layout))
     }
 
-    /// The graphs that a backup as of `batch` has to hold.
+    /// The graphs that a backup as of `batch` has to hold, each by its newest layout.
     pub(crate) fn choose<'a>(&self, placement: &'a Placement, batch: Option<Batch>) -> Result<Vec<Chosen<'a>>> {
         let mut chosen = Vec::from_iter(placement.measures.iter().map(|(&id, part)| (id, part)));
-        chosen.retain(|(_, part)| self.is_wanted(&part.graph, batch));
+        chosen.retain(|&(id, part)| self.is_wanted(&part.graph, batch) && placement.migration_from(id).is_none());
         let then = batch.map(|batch| format!(" at batch {batch}")).unwrap_or_default();
         for graph in &self.only {
             ensure!(chosen.iter().any(|(_, part)| part.graph.name == graph.name()), "there is no graph {graph}{then}");

@@ -1,14 +1,20 @@
 //! One measure's updates since its stable checkpoint, copied to this machine as fast as the log gives them.
+//!
+//! A graph that has halted in a move has only its old layout's checkpoint. So that layout's jobs come first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{FeedError, FeedItem, Follow, FollowThrough, LogIndex, Placement};
+use roundhouse_rounds::Measure;
 use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep};
 
 use crate::bookings::JobEnd;
+use crate::graph::tagged;
+use crate::source::base_of;
 use crate::{Missed, Source};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,21 +32,35 @@ pub(crate) struct Tail<'a> {
     jobs: Vec<(Batch, JobEnd)>,
     /// For a graph that has halted: the entry to stop at, with the batch that it ends and its format.
     last: Option<(LogIndex, Batch, FormatVersion)>,
+    /// In a move: the old layout's last job, and the call to go on with after that.
+    sequel: Option<(Batch, Follow)>,
+    /// In a move: the old layout's measure, which the updates are tagged for.
+    old_measure: Option<Arc<dyn Measure>>,
 }
 
 impl<'a> Tail<'a> {
     pub fn new(source: &'a Source, measure: LayoutId, placement: &Placement) -> Result<Self> {
-        let (rules, stable) =
-            (source.measure(&placement.measures[&measure].graph)?, placement.measures[&measure].stable);
-        let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
+        let call_of = |measure| {
+            let (rules, stable) =
+                (source.measure(&placement.measures[&measure].graph)?, placement.measures[&measure].stable);
+            let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
+            anyhow::Ok(Follow { measure, lanes, after: stable.closed_at, pipe: None })
+        };
+        let newest = &placement.measures[&measure];
+        let (base, part) = base_of(placement, (measure, newest));
+        let (is_moving, since) = (base != measure, newest.graph.since);
+        // An export is saved under a later number than that of its job.
+        let first = if is_moving { part.stable.batch.min(since) } else { part.stable.batch };
         Ok(Self {
             source,
             log_nodes: source.with_leader(placement.nodes.iter().filter(|it| it.roles.log).map(|it| it.id).collect()),
-            call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
+            call: call_of(base)?,
             timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,
-            jobs: vec![(stable.batch, (0, placement.format_at(stable.batch)))],
+            jobs: vec![(first, (0, placement.format_at(first)))],
             last: None,
+            sequel: is_moving.then(|| call_of(measure)).transpose()?.map(|call| (since, call)),
+            old_measure: is_moving.then(|| source.measure(&part.graph)).transpose()?,
         })
     }
 
@@ -56,9 +76,12 @@ impl<'a> Tail<'a> {
 
     /// Copies the next stretch of the log, or tries to.
     pub async fn advance(&mut self) -> Result<()> {
+        if let Some((_, call)) = self.sequel.take_if(|it| self.jobs.iter().any(|job| job.0 >= it.0)) {
+            self.call = call;
+        }
         let began = Instant::now();
         let (host, node) = (&self.source.host, self.log_nodes[0]);
-        let answer = match self.last {
+        let answer = match self.last.filter(|_| self.sequel.is_none()) {
             Some((end, batch, format)) if self.call.after >= end => {
                 self.jobs.push((batch, (self.runs.places.len(), format)));
                 return Ok(());
@@ -104,7 +127,10 @@ impl<'a> Tail<'a> {
         match item {
             FeedItem::Close(job, format) => self.jobs.push((job.batch, (self.runs.places.len(), format))),
             FeedItem::Weigh(_) => {}
-            FeedItem::Updates(records, _) => self.runs.push(&records)?,
+            FeedItem::Updates(records, _) => match &self.old_measure {
+                Some(measure) => self.runs.push(&tagged(&**measure, records.updates()))?,
+                None => self.runs.push(&records)?,
+            },
         }
         Ok(())
     }

@@ -22,9 +22,9 @@ use crate::archive::{Draft, TAKEN};
 use crate::bookings::{self, JobEnd};
 use crate::check::check;
 use crate::describe::Described;
-use crate::graph::Makings;
+use crate::graph::{Makings, push_export};
 use crate::layouts::Layouts;
-use crate::source::{ATTEMPT_PAUSE, Chosen, Source};
+use crate::source::{ATTEMPT_PAUSE, Chosen, Source, base_of};
 use crate::{Archive, Contents, Manifest, Missed};
 
 /// A race that is lost is run again this often at least, and then for as long as the patience lasts.
@@ -76,6 +76,7 @@ impl Source {
         if let Some(batch) = named {
             self.ensure_none_is_gone(&chosen, batch).await?;
         }
+        let bases = Vec::from_iter(chosen.iter().map(|&it| base_of(&placement, it)));
         let copying = async {
             // A named batch may be far off, and the log must not be held for so long.
             let holds_log = is_repeat && named.is_none_or(|batch| batch < status.open_batch);
@@ -86,20 +87,28 @@ impl Source {
                 reached = self.reach(&placement, &chosen, &halted, named, closed, is_repeat) => reached?,
             };
             self.await_checkpoints(&unsaved, reached.0).await?;
-            let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
+            let copies = stream::iter(&bases).map(|&(id, part)| self.copy_checkpoints(id, part));
             anyhow::Ok((reached, copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>().await?))
         };
-        let ((batch, updates, described), checkpoints) = self.leasing(&chosen, copying).await?;
+        let ((batch, updates, described), checkpoints) = self.leasing(&bases, copying).await?;
 
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(id, LayoutPlacement { graph, .. }), ((described, checkpoints), (updates, job_ends))) in
+            for (&(id, newest), ((described, mut checkpoints), (mut updates, mut job_ends))) in
                 chosen.iter().zip(gathered)
             {
+                let LayoutPlacement { graph, stable, .. } = base_of(&placement, (id, newest)).1;
                 let (measure, judge) = (self.measure(graph)?, bookings::judge(&**self.kind(graph)?, graph));
                 let (measure, is_undirected) =
                     (&*measure, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
+                // The old cells of a move have stopped, and left only their export. It comes before the log's updates.
+                if placement.migration_to(id).is_some_and(|it| it.saved_as == Some(stable.batch)) {
+                    let (files, log_count) = (std::mem::take(&mut checkpoints), updates.places.len());
+                    push_export(&mut updates, &files, measure, newest.graph.layout.setup.grid)?;
+                    updates.places.rotate_left(log_count);
+                    job_ends.iter_mut().for_each(|end| end.0 += updates.places.len() - log_count);
+                }
                 let is_weighted = graph.definition.is_weighted;
                 let takes_freight = self.kind(graph)?.takes("demand");
                 let makings = Makings { measure, is_weighted, is_undirected, takes_freight, checkpoints, updates };
@@ -154,7 +163,7 @@ impl Source {
     }
 }
 
-/// Fails if one of the `chosen` graphs is moving, or will not come to the batch. What the others do does not matter.
+/// Fails if one of the `chosen` graphs is in a move that may yet end, or will not come to the batch. What the others do does not matter.
 fn ensure_steady(
     chosen: &[Chosen<'_>],
     placement: &Placement,
@@ -171,12 +180,13 @@ fn ensure_steady(
             }
         };
         ensure!(
-            !is_moving(id) && named.is_none_or(|batch| batch <= *published),
+            named.is_none_or(|batch| !is_moving(id) && batch <= *published),
             "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
              name the other graphs with --graph{last_result}"
         );
     }
-    ensure!(!chosen.iter().any(|&(id, _)| is_moving(id)), Missed("a graph that is moving to another grid".into()));
+    let may_move_on = |id| is_moving(id) && measures.get(&id).is_none_or(|it| !it.is_halted);
+    ensure!(!chosen.iter().any(|&(id, _)| may_move_on(id)), Missed("a graph that is moving to another grid".into()));
     Ok(())
 }
 
@@ -204,27 +214,22 @@ mod tests {
     }
 
     /// What is said of the layouts `ids` while `routes` moves from 1 to 2.
-    fn outcome(ids: &[LayoutId], is_halted: bool) -> Result<()> {
+    fn outcome(ids: &[LayoutId], is_halted: bool, named: Option<Batch>) -> Result<()> {
         let mut placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
         let [from, to] = [1, 2].map(LayoutId);
         placement.measures.insert(to, placement.measures[&from].clone());
         placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false, cell_bytes: 0 });
         let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));
-        ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), None)
-    }
-
-    /// Expected to fail: see docs/known-issues.md.
-    #[test]
-    #[should_panic = "so it has no result to back up"]
-    fn a_graph_whose_move_keeps_failing_can_be_backed_up() {
-        outcome(&[0, 1, 2].map(LayoutId), true).unwrap();
+        ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), named)
     }
 
     #[test]
     fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
         let [other, from, to] = [0, 1, 2].map(LayoutId);
-        assert!(outcome(&[other], true).is_ok() && outcome(&[other], false).is_ok());
-        assert!(outcome(&[other, from, to], false).unwrap_err().is::<Missed>());
-        assert!(outcome(&[other, from, to], true).unwrap_err().to_string().contains("graph routes keeps failing"));
+        assert!(outcome(&[other], true, None).is_ok() && outcome(&[other], false, None).is_ok());
+        assert!(outcome(&[other, from, to], false, None).unwrap_err().is::<Missed>());
+        assert!(outcome(&[other, from, to], true, None).is_ok());
+        let refusal = outcome(&[other, from, to], true, Some(Batch(0))).unwrap_err();
+        assert!(refusal.to_string().contains("graph routes keeps failing"));
     }
 }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::age::Moment;
 use crate::error::with_causes;
+use crate::probe::PROBE_TIMEOUT;
 use crate::seen::BOOKMARK;
 use crate::{Batch, Client, Error, VertexId, upload};
 
@@ -36,6 +37,7 @@ const SLOW_UPLINK_BYTES_PER_S: f64 = 17_000.;
 /// A body that may take a quarter of the patience cannot share the link at all. After the first drop, one copy goes alone, for as
 /// long as its gateway answers probes, and for at most this many times as long as the call has taken so far.
 const ALONE_FACTOR: u32 = 4;
+const PROBE_TIMEOUT_MAX: Duration = Duration::from_secs(24);
 
 /// A request that takes this long on a slow uplink is large, however patient its client is.
 const LARGE_UPLOAD: Duration = Duration::from_secs(15);
@@ -255,7 +257,7 @@ impl<I: VertexId> Client<I> {
         let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let (mut crowded_count, mut sent_count, mut page_count) = (0, 0, 0);
-        let (mut probe_at, mut goes_alone) = (Some(began + hedge_after / 2), false);
+        let (mut probe_at, mut goes_alone, mut probe_timeout) = (Some(began + hedge_after / 2), false, PROBE_TIMEOUT);
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -278,8 +280,12 @@ impl<I: VertexId> Client<I> {
                 call.was_repeated.fetch_or(standing.in_doubt || !attempts.is_empty(), Relaxed);
                 standing.in_doubt |= goes_alone && !attempts.is_empty();
                 attempts.truncate(if goes_alone { 0 } else { ATTEMPTS_IN_FLIGHT_MAX - 1 });
-                let is_watched = goes_alone || call.repeat == Repeat::Lengthy;
-                let outcome = self.attempt(gateway, call, standing.header(), is_watched, finish).boxed();
+                // Its probes wait in the uplink's queue behind it, so each lone copy gives them twice as long.
+                let watch = (goes_alone || call.repeat == Repeat::Lengthy).then_some(probe_timeout);
+                if goes_alone {
+                    probe_timeout = PROBE_TIMEOUT_MAX.min(2 * probe_timeout);
+                }
+                let outcome = self.attempt(gateway, call, standing.header(), watch, finish).boxed();
                 sent_count += 1;
                 attempts.push_front(Attempt { gateway, started: now, outcome });
                 next_start = match call.repeat {
@@ -363,7 +369,7 @@ impl<I: VertexId> Client<I> {
     /// Fails as a gateway would if the cluster's list, which no proxy hides, lacks the graph that `call` needs.
     async fn ensure_listed(&self, gateway: usize, call: &Call) -> Result<(), Error> {
         let Some(graph) = call.needed_graph() else { return Ok(()) };
-        let body = self.attempt(gateway, &Call::get("/v1/graphs".into()), None, false, Response::bytes).await;
+        let body = self.attempt(gateway, &Call::get("/v1/graphs".into()), None, None, Response::bytes).await;
         let list: serde_json::Value = serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
         if list["graphs"].as_array().is_some_and(|graphs| graphs.iter().all(|each| each["name"] != graph)) {
             let message = format!("there is no graph {graph}");
@@ -420,7 +426,7 @@ impl<I: VertexId> Client<I> {
         gateway: usize,
         call: &Call,
         ticket: Option<String>,
-        is_watched: bool,
+        watch: Option<Duration>,
         finish: fn(Response) -> F,
     ) -> Result<T, Setback>
     where
@@ -450,10 +456,10 @@ impl<I: VertexId> Client<I> {
         {
             request = request.header(BOOKMARK, bookmark);
         }
-        let is_watched = is_watched && self.shared.base_urls.len() > 1;
+        let is_watched = watch.is_some() && self.shared.base_urls.len() > 1;
         let response = tokio::select! {
             response = request.send() => response?,
-            () = self.silence_of(gateway), if is_watched => return Err(Setback::Unknown("silence".into())),
+            () = self.silence_of(gateway, watch.unwrap_or_default()), if is_watched => return Err(Setback::Unknown("silence".into())),
         };
         let status = response.status();
         let number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());

@@ -12,16 +12,16 @@ use tokio::time::Instant;
 use crate::rotation::Condition;
 use crate::{Client, VertexId};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const WATCH_PAUSE: Duration = Duration::from_millis(500);
 
 impl<I: VertexId> Client<I> {
-    /// Returns once a `gateway` has not answered a probe. One that is at work on a long answer still does.
-    pub(crate) async fn silence_of(&self, gateway: usize) {
+    /// Returns once a `gateway` has not answered a probe within `timeout`. One that is at work on a long answer still does.
+    pub(crate) async fn silence_of(&self, gateway: usize, timeout: Duration) {
         let url = format!("{}/healthz", self.shared.base_urls[gateway]);
         loop {
             tokio::time::sleep(WATCH_PAUSE).await;
-            if self.shared.http.get(&url).timeout(PROBE_TIMEOUT).send().await.is_err_and(|it| it.is_timeout()) {
+            if self.shared.http.get(&url).timeout(timeout).send().await.is_err_and(|it| it.is_timeout()) {
                 return;
             }
         }

@@ -477,8 +477,8 @@ async fn a_call_on_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_f
     assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT, "it was in doubt");
 }
 
-#[tokio::test]
-async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
+/// A gateway that an upload takes 6 s to reach, if it has the link to itself.
+fn behind_a_slow_uplink() -> axum::Router {
     let link = Arc::new(tokio::sync::Mutex::new(()));
     let upload = async move |_: String| {
         for _ in 0..100 {
@@ -487,15 +487,36 @@ async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
         }
         r#"{"batch": 41, "position": 7}"#
     };
+    axum::Router::new().fallback(upload)
+}
+
+#[tokio::test]
+async fn a_write_gets_through_whose_upload_takes_half_the_patience() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let options =
         Options { hedge_after: Duration::from_millis(100), patience: Duration::from_secs(12), ..Options::default() };
     let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap().with_options(options);
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(upload)).into_future());
+    tokio::spawn(axum::serve(listener, behind_a_slow_uplink()).into_future());
     let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
     let outcome = client.producer().send(Graph::Compat, &updates).await;
     assert!(!matches!(outcome, Err(Error::Unavailable(_))), "its copies have shared the link");
     assert_eq!(outcome.unwrap(), RECEIPT);
+}
+
+#[tokio::test]
+async fn a_write_gets_through_to_three_gateways_whose_probes_wait_behind_its_upload() {
+    let probe = axum::routing::get(async || tokio::time::sleep(Duration::from_secs(4)).await);
+    let (gateway, mut addresses) = (behind_a_slow_uplink().route("/healthz", probe), Vec::new());
+    for _ in 0..3 {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        addresses.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(axum::serve(listener, gateway.clone()).into_future());
+    }
+    let options =
+        Options { hedge_after: Duration::from_millis(100), patience: Duration::from_secs(40), ..Options::default() };
+    let client = Client::new(addresses).unwrap().with_options(options);
+    let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
+    assert_eq!(client.producer().send(Graph::Compat, &updates).await.unwrap(), RECEIPT);
 }
 
 #[tokio::test]

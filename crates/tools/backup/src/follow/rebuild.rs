@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use roundhouse_client::Graph;
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, FormatVersion, RecordsBuilder, Update};
+use roundhouse_model::{Batch, FormatVersion, Update};
 use roundhouse_protocol::{GraphEntry, Positions, SourceMoves};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use roundhouse_store::Runs;
@@ -23,7 +23,7 @@ use super::past::{Moment, Past, graphs_at};
 use super::segment::{Item, Outcome, Piece};
 use crate::archive::{Draft, Series};
 use crate::bookings::{self, JobEnd};
-use crate::graph::Makings;
+use crate::graph::{Makings, tagged};
 use crate::{Archive, Contents, sources};
 
 /// The result that vouches for a batch is looked for in so many segments after it.
@@ -167,12 +167,9 @@ impl Past {
 }
 
 impl Gathered<'_> {
-    /// The updates may have been tagged for another layout.
     fn push(&mut self, batch: Batch, updates: impl Iterator<Item = Update>) -> Result<()> {
-        let mut records = RecordsBuilder::default();
-        updates.for_each(|update| records.push(self.measure.lane(&update), update));
         self.run_batches.push(batch);
-        Ok(self.runs.push(&records.finish())?)
+        Ok(self.runs.push(&tagged(&*self.measure, updates))?)
     }
 
     fn end_job(&mut self, batch: Batch, format: FormatVersion) {

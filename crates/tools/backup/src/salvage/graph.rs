@@ -5,18 +5,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use roundhouse_cluster_state::{Base, ClusterState, Entry, Fit, Form, Mark, Salvageable};
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, FormatVersion, LayoutId, Op, RecordsBuilder, Update};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Figures, Kind, Kinds};
-use roundhouse_store::Runs;
-use roundhouse_store::{export, inventory};
+use roundhouse_store::{Runs, inventory};
 
 use super::Salvage;
 use crate::Contents;
 use crate::archive::Draft;
 use crate::bookings;
 use crate::checkpoints::Copied;
-use crate::graph::Makings;
+use crate::graph::{Makings, push_export, tagged};
 
 impl Salvage {
     /// Writes one graph's parts, and reads them back.
@@ -33,30 +32,12 @@ impl Salvage {
         let last_graph = log.map_or(base.graph(), |(cluster_state, id)| &cluster_state.placement().measures[&id].graph);
         let [measure, last_measure] = [base.graph(), last_graph].map(|it| kind.build(&it.definition, &it.layout));
 
-        // The updates may have been tagged for another layout than that of the checkpoint.
-        let tagged = |updates: &mut dyn Iterator<Item = Update>| {
-            let mut records = RecordsBuilder::default();
-            updates.for_each(|update| records.push(measure.lane(&update), update));
-            records.finish()
-        };
         let (mut checkpoints, mut updates, mut job_ends) = (Vec::new(), Runs::new(&**scratch)?, Vec::new());
-        let has_text_ids = base.graph().definition.has_text_ids;
         match base.form {
             Form::Empty => {}
             Form::Checkpoint => checkpoints = self.files(base, base.batch)?,
             Form::Export(batch) => {
-                // A name may be in a later file than its edges, so all names are taken first.
-                let (files, passes) = (self.files(base, batch)?, &[true, false][usize::from(!has_text_ids)..]);
-                for (&wants_names, (which, file)) in passes.iter().flat_map(|pass| std::iter::repeat(pass).zip(&files))
-                {
-                    for cell in last_measure.setup().grid.cells() {
-                        for records in export::records(&**file, *which, cell)? {
-                            let is_wanted = |update: &Update| (update.op == Op::Name) == wants_names;
-                            updates
-                                .push(&tagged(&mut records?.iter().flat_map(|it| it.updates()).filter(is_wanted)))?;
-                        }
-                    }
-                }
+                push_export(&mut updates, &self.files(base, batch)?, &*measure, last_measure.setup().grid)?
             }
         }
         let format_at = |batch| log.map_or(FormatVersion::NEWEST, |(it, _)| it.placement().format_at(batch));
@@ -67,7 +48,7 @@ impl Salvage {
             log.into_iter().flat_map(|(cluster_state, id)| cluster_state.marks_after(id, base.batch))
         {
             if let Some(time) = log.and_then(|(cluster_state, id)| cluster_state.telling_before(id, index)) {
-                updates.push(&tagged(&mut [time].into_iter()))?;
+                updates.push(&tagged(&*measure, [time].into_iter()))?;
             }
             if let Mark::Closed(job) = mark {
                 job_ends.push((updates.places.len(), format_at(job.batch)));
@@ -77,7 +58,7 @@ impl Salvage {
                 && let Some(Entry { command, .. }) = self.log.command(cluster_state.carriers().holder(index))?
             {
                 let applied = command.applied(index, skipped).filter(|&(id, _)| id == layout);
-                updates.push(&tagged(&mut applied.flat_map(|(_, records)| records.updates())))?;
+                updates.push(&tagged(&*measure, applied.flat_map(|(_, records)| records.updates())))?;
             }
         }
         job_ends.push((updates.places.len(), format_at(Batch(u64::MAX))));

@@ -196,6 +196,24 @@ impl<P: Clone> Backlog<P> {
         true
     }
 
+    /// Leaves out of the oldest request each insert that its group repeats before any other op, and says whether there was one.
+    pub fn thin_front(&mut self) -> bool {
+        let Some(mut request) = self.requests.pop_front() else { return false };
+        let (count, mut later) = (request.waiting.len(), HashSet::new());
+        request.waiting.reverse();
+        request.waiting.retain(|Waiting { ends_group, update, .. }| {
+            let is_insert = update.update.op == Op::Insert;
+            if *ends_group || !is_insert {
+                later.clear();
+            }
+            !is_insert || later.insert(self.edge(update.ends()))
+        });
+        request.waiting.reverse();
+        let is_thinner = request.waiting.len() < count;
+        self.requests.push_front(request);
+        is_thinner
+    }
+
     /// Drops the oldest request, and says whether its batch must end before the next is sent.
     pub fn pop_front(&mut self) -> bool {
         self.has_moved = true;
@@ -329,6 +347,7 @@ mod tests {
                 prop_assert!(wholes.contains(&found));
                 let is_last = index + 1 == steps.len() && !crashes;
                 for _ in 0..if is_last { steps.len() } else { usize::from(has_room) } {
+                    backlog.thin_front();
                     let Some((updates, position)) = backlog.front() else { break };
                     apply(&mut found, &updates, shape);
                     prop_assert!(wholes.contains(&found));

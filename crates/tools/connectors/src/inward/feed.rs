@@ -207,7 +207,7 @@ impl<P: Place> Feed<P> {
         while let Some((updates, position)) = self.backlog.front() {
             if !self.offer(&updates, position.clone(), Duration::ZERO).await? {
                 // Each insert is taken for a new edge, so a part may fit where the whole never will.
-                if self.backlog.halve_front() {
+                if self.backlog.halve_front() || self.backlog.thin_front() {
                     continue;
                 }
                 if patience.is_zero() || !self.offer(&updates, position, patience).await? {

@@ -73,7 +73,7 @@ pub(super) struct Reader {
     flags: TableFlags,
     pub table: Table,
     pub slot: String,
-    publication: String,
+    pub publication: String,
     rejects: Rejects,
     pub metrics: Metrics,
     /// Whether the stream has had a change of a partition that is gone, and no audit has followed.

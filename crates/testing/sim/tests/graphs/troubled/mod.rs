@@ -323,6 +323,59 @@ fn other_graphs_spread_while_the_export_of_one_keeps_failing() {
     others_go_on_beside_a_move_that_keeps_failing(ROOTED);
 }
 
+/// Backs up `failing`, which has halted in a move with so many edges, and holds that against a mended program's result.
+fn back_up_in_a_move(sim: &mut Simulation, failing: (&str, &str), edge_count: u64) {
+    assert_status_names(sim, failing.0);
+    assert_eq!(sim.machines.layouts.placement().unwrap().migrations.len(), 1);
+    assert_eq!(crate::salvage::back_up(sim, |_| {}).1[failing.0].edges, edge_count);
+    assert_eq!(write(sim, failing.0, "delete,2000,2001\ndelete,2002,2003\ndelete,2004,2005").0, 200);
+    let batch = insert(sim, failing.0, 5);
+    let copy = crate::salvage::back_up(sim, |_| {}).1.remove(failing.0).unwrap();
+    restart_with(sim, None);
+    sim.run_for(20 * SECOND);
+    assert_eq!(edges_through(sim, failing, &batch), edge_count - 2);
+    let result = ask(sim, 0, Method::GET, &format!("graphs/{}/{}", failing.0, failing.1), "").1;
+    assert_eq!((json!(copy.edges), json!(copy.digest)), (result["edges"].clone(), result["graph_digest"].clone()));
+}
+
+#[test]
+fn a_graph_whose_move_keeps_failing_can_be_backed_up() {
+    for (manual_batches, src) in [(false, HOMESICK), (false, ROOTED), (true, HOMESICK), (true, ROOTED)] {
+        for failing in FIRST_GRAPHS {
+            let mut sim = restless(manual_batches);
+            enlarge(&mut sim, failing, src);
+            add_workers(&mut sim);
+            back_up_in_a_move(&mut sim, failing, 2001);
+        }
+    }
+}
+
+#[test]
+fn a_failing_move_can_be_backed_up_from_the_old_cells_checkpoint() {
+    for failing in FIRST_GRAPHS {
+        let eager = Cluster { checkpoint_every_bytes: Some(1), spread_from_bytes: Some(4096), ..Cluster::of_size(3) };
+        let mut sim = planted(&eager);
+        sim.hold_batch_open();
+        enlarge(&mut sim, failing, HOMESICK);
+        sim.run_for(10 * SECOND);
+        add_workers(&mut sim);
+        let placement = sim.machines.layouts.placement().unwrap();
+        assert!(placement.measures[&placement.migrations[0].from].has_checkpoint());
+        back_up_in_a_move(&mut sim, failing, 2001);
+    }
+}
+
+#[test]
+fn a_failing_move_can_be_backed_up_from_its_export() {
+    let (mut sim, count) = halted_in_a_move_by_the_disks(false);
+    let placement = sim.machines.layouts.placement().unwrap();
+    assert!(!placement.runs_old_cells(placement.migrations[0]));
+    assert_eq!(write(&mut sim, "compat", "delete,2000,2001").0, 200);
+    let copy = crate::salvage::back_up(&mut sim, |_| {}).1.remove("compat").unwrap();
+    assert_eq!(copy.edges, count - 1);
+    assert_eq!(copy.digest, crate::salvage::Disks::of(&mut sim.machines).salvage().graphs["compat"].digest);
+}
+
 /// Drains every node that runs a cell of any layout of `name`, but for the one whose gateway is asked.
 fn drain_the_nodes_of(sim: &mut Simulation, name: &str) {
     let placement = sim.machines.layouts.placement().unwrap();
@@ -388,7 +441,8 @@ fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
     }
 }
 
-fn drain_beside_a_stuck_stand_in(keeps_spare_room: bool) {
+/// A full cluster whose `compat` has no room for both layouts and fails in its import, and that graph's number of edges.
+fn halted_in_a_move_by_the_disks(keeps_spare_room: bool) -> (Simulation, u64) {
     let full = Cluster {
         spare_room: Some(keeps_spare_room),
         spread_from_bytes: Some(4096),
@@ -410,7 +464,11 @@ fn drain_beside_a_stuck_stand_in(keeps_spare_room: bool) {
         sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
         "there is room for both layouts"
     );
+    (sim, count)
+}
 
+fn drain_beside_a_stuck_stand_in(keeps_spare_room: bool) {
+    let ((mut sim, count), compat) = (halted_in_a_move_by_the_disks(keeps_spare_room), FIRST_GRAPHS[1]);
     // The only free node stands in for one that then comes back, and both are taken for nodes that keep restarting.
     sim.make(Change::AddWorker);
     for node in [4, 4, 6, 6].map(NodeId) {
