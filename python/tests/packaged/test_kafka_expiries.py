@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import Cluster, Start, eventually
@@ -118,6 +119,27 @@ def test_it_catches_up_within_one_manual_batch(start: Start, broker: ModelBroker
     eventually("every record", lambda: cluster.saved_updates() >= 3 or "waits for the close" in connector.output)
     if cluster.saved_updates() < 3:
         raise LookupError(connector.output)
+
+
+def test_a_claimed_offer_ends_with_its_claim_although_a_later_one_follows_the_expiry(
+    start: Start, broker: ModelBroker, connect: Connect
+) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(3, 9)])
+    with ThreadPoolExecutor() as pool:
+        claim = pool.submit(client.claim, 3, 9, 7)
+        eventually("the claim", lambda: cluster.saved_updates() >= 2)
+        cluster.client().close_batch()
+        assert claim.result().granted
+    write_an_offer_after_an_expiry(broker)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    eventually("every record", lambda: cluster.saved_updates() >= 5 or "waits for the close" in connector.output)
+    client.close_batch()
+    eventually("the offer", lambda: cluster.saved_updates() >= 5)
+    client.close_batch()
+    client.release(3, 9, 7)
+    assert client.matching(min_batch=client.close_batch()).graph_digest == digest([(3, 3)])
 
 
 STAYS = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/late-offer-outlives-its-deadline.md")
