@@ -138,9 +138,6 @@ impl<P: Clone> Backlog<P> {
                     staying.push(group.to_vec());
                     continue;
                 };
-                // The inserts stay in their place, and the deletes go ahead of them.
-                let inserts = group.iter().filter(|each| each.update.update.op == Op::Insert);
-                staying.push(inserts.map(|each| Waiting { ends_group: true, ..each.clone() }).collect());
                 let lasting = group.iter().filter(|each| each.update.update.op.needs_term() || each.clears());
                 staying.push(lasting.map(|each| Waiting { ends_group: true, is_sent: true, ..each.clone() }).collect());
                 let updates =
@@ -170,7 +167,6 @@ impl<P: Clone> Backlog<P> {
                 (Op::Delete, ends) => self.edge(ends),
                 (op @ (Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex), [vertex, _]) => (op, vertex, None),
                 _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
-                (Op::Insert, _) => continue,
                 _ => return None,
             };
             own.entry(key).or_insert(*number);

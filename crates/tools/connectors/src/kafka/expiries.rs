@@ -59,19 +59,6 @@ impl Expiries {
         last.filter(|_| last > self.awaited).inspect(|_| self.awaited = last)
     }
 
-    /// What stands in for the due expiries of these updates' vertices: a clear, and an expiry that never comes.
-    pub fn lift(&mut self, updates: impl Iterator<Item = Update>, written_ms: u64) -> Vec<Update> {
-        let mut lifting = Vec::new();
-        for subject @ (vertex, op) in updates.flat_map(subjects).filter(|it| it.1 != Op::ExpireClaim) {
-            if self.of_subject.get(&subject).is_some_and(|due| due.first_ms <= Some(written_ms)) {
-                self.of_subject.remove(&subject);
-                let clear = if op == Op::ExpireLeft { Op::ClearLeft } else { Op::ClearRight };
-                lifting.extend([Update::on_vertex(clear, vertex), Update::on_vertex(op, vertex).until(1 << 42)]);
-            }
-        }
-        lifting
-    }
-
     pub fn note(&mut self, update: Update) {
         if matches!(update.op, Op::ExpireLeft | Op::ExpireRight) {
             self.of_subject.remove(&(update.src, update.op));

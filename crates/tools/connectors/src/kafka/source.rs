@@ -606,10 +606,6 @@ impl Reader {
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
         let written_ms = record.timestamp().to_millis().map_or(u64::MAX, |ms| ms as u64);
         routed.retain(|&(graph, _)| is_due(graph));
-        for (graph, named) in routed.clone() {
-            let lifting = chunk.expiries[graph].lift([named.update].into_iter(), written_ms);
-            routed.splice(..0, lifting.into_iter().map(|it| (graph, it.into())));
-        }
         routed.sort_by_key(|&(graph, _)| graph);
         let groups = routed.chunk_by(|one, next| one.0 == next.0);
         let awaited = Vec::from_iter(groups.clone().filter_map(|group| {
