@@ -37,7 +37,8 @@ const SLOW_UPLINK_BYTES_PER_S: f64 = 17_000.;
 /// A body that may take a quarter of the patience cannot share the link at all. After the first drop, one copy goes alone, for as
 /// long as its gateway answers probes, and for at most this many times as long as the call has taken so far.
 const ALONE_FACTOR: u32 = 4;
-const PROBE_TIMEOUT_MAX: Duration = Duration::from_secs(24);
+/// Those probes wait in the uplink's queue behind that copy, and twice if they must connect.
+const QUEUED_PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A request that takes this long on a slow uplink is large, however patient its client is.
 const LARGE_UPLOAD: Duration = Duration::from_secs(15);
@@ -257,7 +258,7 @@ impl<I: VertexId> Client<I> {
         let mut standing = Standing::at_first(call, ticket, was_overdue || call.was_sent_before(forgetting()));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         let (mut crowded_count, mut sent_count, mut page_count) = (0, 0, 0);
-        let (mut probe_at, mut goes_alone, mut probe_timeout) = (Some(began + hedge_after / 2), false, PROBE_TIMEOUT);
+        let (mut probe_at, mut goes_alone) = (Some(began + hedge_after / 2), false);
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -280,11 +281,8 @@ impl<I: VertexId> Client<I> {
                 call.was_repeated.fetch_or(standing.in_doubt || !attempts.is_empty(), Relaxed);
                 standing.in_doubt |= goes_alone && !attempts.is_empty();
                 attempts.truncate(if goes_alone { 0 } else { ATTEMPTS_IN_FLIGHT_MAX - 1 });
-                // Its probes wait in the uplink's queue behind it, so each lone copy gives them twice as long.
-                let watch = (goes_alone || call.repeat == Repeat::Lengthy).then_some(probe_timeout);
-                if goes_alone {
-                    probe_timeout = PROBE_TIMEOUT_MAX.min(2 * probe_timeout);
-                }
+                let lengthy_watch = (call.repeat == Repeat::Lengthy).then_some(PROBE_TIMEOUT);
+                let watch = if goes_alone { Some(QUEUED_PROBE_TIMEOUT) } else { lengthy_watch };
                 let outcome = self.attempt(gateway, call, standing.header(), watch, finish).boxed();
                 sent_count += 1;
                 attempts.push_front(Attempt { gateway, started: now, outcome });
