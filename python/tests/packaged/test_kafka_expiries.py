@@ -133,7 +133,7 @@ def test_a_claimed_offer_ends_with_its_claim_although_a_later_one_follows_the_ex
         cluster.client().close_batch()
         assert claim.result().granted
     write_an_offer_after_an_expiry(broker)
-    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--replay")
     eventually("every record", lambda: cluster.saved_updates() >= 5 or "waits for the close" in connector.output)
     client.close_batch()
     eventually("the offer", lambda: cluster.saved_updates() >= 5)
