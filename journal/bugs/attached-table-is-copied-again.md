@@ -1,6 +1,6 @@
 # A table that is attached or detached itself is copied again
 
-> Area: connectors and the chart. Status: open. Summary: from-postgres copies a table with weights after it has been attached or detached
+> Area: connectors and the chart. Status: fixed. Summary: from-postgres copies a table with weights after it has been attached or detached
 
 **Found by** an outside test of the connectors. Release 0.4.0 has it too.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The version of each part, the table's own included, has that of its place in `pg_inherits`. So the table counts as a part that has gone.
 
-**What a fix needs.** A stamp that tells the table's own moves from its partitions', and still matches those that are saved. It has not been tried.
+**Fix.** A stamp has a second sum, without the table's own place. If only the first has changed, the table is audited, and not copied. A stamp of 0.4.0 has no second sum, and is judged as before until it is renewed, at the first session.
+To leave the place out altogether would lose data: a table that is published only through its parent can be detached, updated and attached again, and nothing else shows that. Such a table is still copied.
 
-**Test.** `test_attaching_the_table_itself_applies_no_row_again` in `python/tests/packaged/test_postgres_copies.py` is expected to fail.
+**Cost.** 35 more bytes in a position.
+
+**Test.** `test_attaching_the_table_itself_applies_no_row_again` in `python/tests/packaged/test_postgres_copies.py`, and the one after it.

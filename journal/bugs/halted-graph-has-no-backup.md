@@ -1,6 +1,6 @@
 # No backup could be taken that included a graph whose job keeps failing
 
-> Area: betweenness, and graphs that fail. Status: fixed in part. Summary: No backup can be taken that includes a graph whose job keeps failing
+> Area: betweenness, and graphs that fail. Status: fixed. Summary: No backup can be taken that includes a graph whose job keeps failing
 
 **How it showed.** By reading. No bug is known that makes a job keep failing; the simulation plants one.
 
@@ -12,7 +12,7 @@ To give it a job instead would have used up a place among the results for each b
 
 **Cost.** Two more calls, and a field in the cluster state. No result vouches for that graph's digest.
 
-**Left.** A graph that halts in a move has two layouts, and perhaps only an export. A backup of a running cluster reads neither, so it refuses and names the graph. A salvage has it all.
+**A graph that halts in a move** has two layouts, and was still refused. The backup now begins with the old layout's checkpoint, or with its export if the old cells have stopped.
+It follows that layout's log through its last job, and the new one's from there. `--batch` is still refused for such a graph.
 
-**Test.** `a_graph_whose_job_keeps_failing_can_be_backed_up` in `crates/testing/sim/tests/graphs/troubled/mod.rs`.
-`a_graph_whose_move_keeps_failing_can_be_backed_up` in `crates/tools/backup/src/take.rs` is expected to fail.
+**Test.** `a_graph_whose_job_keeps_failing_can_be_backed_up` in `crates/testing/sim/tests/graphs/troubled/mod.rs`, and there `a_graph_whose_move_keeps_failing_can_be_backed_up` and the two after it.

@@ -17,6 +17,10 @@ A position has the earliest time of the expiries that may be in the open batch, 
 | Send a clear before the offer | No op lifts the expiry, which would still act. One with a distant time would spare the claimed edges, and be charged for good. |
 | A new op that has a due expiry act at once | It would need no wait, but changes the contract, the format and every client. |
 
+The second was then tried (4b509ba9, reverted): a clear and an expiry in the year 2109 went before the offer. The feed caught up within one batch, and the later offer stayed.
+But an offer that was claimed when it expired outlasted its claim, and could be booked again. `test_a_claimed_offer_ends_with_its_claim_although_a_later_one_follows_the_expiry` shows that. The connector cannot withdraw those edges itself, as only the close judges the open batch's claims.
+The third was not tried.
+
 **Test.** `test_an_offer_from_after_an_expiry_outlasts_it_in_a_manual_batch`, and the three after it.
 
 **Cost.** Each close lets the feed get only as far as the next such record. If offers expire faster than batches are closed, its lag grows, and an operator who closes only at a lag of 0 waits for ever.

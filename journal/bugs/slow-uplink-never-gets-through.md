@@ -26,9 +26,15 @@ At 240 the patience is too short, as a client's first request is sent twice to g
 Going by progress was not built: the kernel takes much of a body at once, from a paused gateway's client too.
 
 An outside test of the fix found that a patience of 200 s turned it off, as "large" went by the patience alone. That is capped now.
-It also found that three gateways fail at 400 kbit/s behind a queue of 3 s, where one gets through. By reading, the probe of a silent gateway waits behind the upload. That has no fix or test yet.
+It also found that three gateways fail at 400 kbit/s behind a queue of 3 s, where one gets through. The probe of a silent gateway waits behind the upload, so a lone copy's probes now get 15 s.
 
-**Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before. A lone copy leaves a paused gateway after 3.5 s, or behind a balancer after 12 s at first.
+| a lone copy's probes get | three gateways at 400 kbit/s, behind queues of 3 and 5 s |
+|---|---|
+| 3 s | 0 of 2 get through |
+| 3 s, and twice that for each further copy | 1 of 2, as the early copies use the patience up |
+| 15 s | 6 of 6, in 71 to 77 s. One gateway takes 71 s |
 
-**Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs` and `a_write_gets_through_an_uplink_of_…` in `crates/tools/client/tests/scripted.rs`, and
+**Cost.** After three silent attempts, a write of over 8 kB tries further gateways more slowly. Smaller ones are as before. A lone copy leaves a paused gateway after 15.5 s at most.
+
+**Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs`, `a_write_gets_through_an_uplink_of_…` and `a_write_gets_through_to_three_gateways_…` in `crates/tools/client/tests/scripted.rs`, and
 `test_a_body_that_is_slow_to_send_is_given_more_time` in `python/tests/test_retries.py`.

@@ -22,7 +22,6 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 
 | what can happen | what to do | test |
 |---|---|---|
-| If an unknown bug ever stopped a graph in the middle of a move, a backup of all graphs would fail. Its updates stay saved in the cluster. | Back up the others with `--graph`, or stop the cluster and [salvage](../../docs/recovery.md#salvaging-folders) all. | `a_graph_whose_move_keeps_failing_can_be_backed_up`. [Why it stays](halted-graph-has-no-backup.md) |
 | A backup runs out of patience while manual batches are closed much faster than they are published. | Wait for results before you close many more, or give a longer `--patience`. | `a_backup_gets_checkpoints_at_its_batch_although_manual_batches_pile_up`. [What is left](backup-is-outrun-by-a-full-log.md) |
 
 ## Forced recovery
@@ -61,7 +60,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 |---|---|---|
 | Under manual batches, `from-kafka` waits for a close before a record that was written after its vertex's fixed expiry, if that is in the open batch. After a start, and once in 12,500 such expiries at most, a record of any vertex may wait. So its lag can grow while closes are rare. Nothing is lost. | Close batches more often than offers expire, and without waiting for a lag of 0. | `test_it_catches_up_within_one_manual_batch`. [Why it stays](manual-batch-clears-a-later-offer.md) |
 | In a full cluster, a delete makes no room if its transaction or record also inserts, or if it is over two million updates ahead. The feed then waits, although its source may fit. Nothing is lost. | Delete in transactions of their own, or add nodes or memory. | `test_a_delete_makes_room_although_its_transaction_also_inserts`. [Why it stays](feed-stuck-at-a-quota.md) |
-| A quota counts each insert as a new edge. So one transaction or record that sets more weights than the graph has room for edges holds its feed up. | Raise `max_bytes`. | `test_one_transaction_may_set_more_weights_…`. [Why it stays](feed-stuck-at-a-quota.md) |
+| A quota counts each insert as a new edge. So one transaction or record that sets the weights of more edges than the graph has room for holds its feed up. | Raise `max_bytes`. | `test_one_transaction_may_set_more_weights_…`. [Why it stays](feed-stuck-at-a-quota.md) |
 | If a topic is deleted under a connector on Tansu, that broker's answer can crash the connector, by a bug in librdkafka. Nothing is lost. | Run it under something that starts it again. | `test_it_outlives_a_fetch_of_a_topic_that_tansu_no_longer_has`. [The cause](tansu-crashes-the-kafka-library.md) |
 | If a write of `to-kafka` fails, or its topic loses records, just as a second one starts, it takes the topic back, and the second ends with an error. One also ends if an earlier request to begin writing reaches the brokers late. The topic stays right. | Run one at a time, under something that starts it again. | `test_a_connector_that_connects_anew_…[True]`. [What is left](slow-commit-takes-the-topic-back.md) |
 | `from-postgres` makes no progress while upkeep changes the table faster than it can be read once. Its first copy waits while the table is rewritten or loses partitions that often. Later changes wait while the id columns are rewritten, or partitions with rows come and go, that often. | Pause that upkeep until the connector has caught up. | `test_it_copies_a_table_that_is_altered_all_the_time[partition]`. [Why it stays](altered-table-starves-the-feed.md) |

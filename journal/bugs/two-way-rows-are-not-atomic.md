@@ -14,4 +14,9 @@
 
 **What is left.** Long ids do not fit twice in the 1 MiB of a request, so those rows still go in two. At first the call raised for numbers instead, and an outside test found that it then refused ordinary networks of 19,000 streets.
 
-**Test.** `test_rows_that_go_both_ways_are_still_one_request` in `python/tests/test_readings.py`. `test_long_rows_that_go_both_ways_are_one_request` is expected to fail.
+They cannot go in one: no op stands for both ways, and 9,000 rows of UUIDs are 1.3 MB of ids alone.
+
+**A split parted a row's two ways,** as a network's ways back all came last, and so did the deletes of closed ways. A write that stopped left streets one-way.
+Such a write now sends each direction once, and beside its way back, in requests of an even size. That costs two groupings of its table, and its rows' order.
+
+**Test.** `test_no_request_has_one_way_of_a_row_without_the_other`, and `test_rows_that_go_both_ways_are_still_one_request` in `python/tests/test_readings.py`. `test_long_rows_that_go_both_ways_are_one_request` is expected to fail.
