@@ -563,7 +563,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [request-replayed-on-a-checkpoint-that-has-it](request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
 | [resends-answered-too-late-for-ever](resends-answered-too-late-for-ever.md) | Requests for old messages swamped a slow node for good |
 | [retired-nodes-found-a-second-log](retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
-| [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned |
+| [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned. **Fixed in part** |
 | [running-voter-meets-the-other-side](running-voter-meets-the-other-side.md) | A voter that was only cut off brought its log into a run on old copies |
 | [salvage-joins-two-histories](salvage-joins-two-histories.md) | A salvage put one history's log on another's checkpoint |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
