@@ -102,7 +102,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [expired-tombstone-before-marker](expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
 | [expired-tombstones](expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
 | [expiries-in-a-full-cluster](expiries-in-a-full-cluster.md) | In a full cluster, an expiry from Kafka took later offers along, and made no room |
-| [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted |
+| [feed-stuck-at-a-quota](feed-stuck-at-a-quota.md) | A feed stayed stuck at a quota, although its source fitted. **Fixed in part** |
 | [feeds-stop-without-reason](feeds-stop-without-reason.md) | Feeds stopped without a reason, or too early |
 | [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
 | [full-cluster-blocks-deletes](full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
@@ -203,7 +203,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [upgraded-feed-forgets-its-rejects](upgraded-feed-forgets-its-rejects.md) | After an upgrade, from-postgres left the edges of mended rows out |
 | [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
 | [tombstone-with-text-ids-is-lost](tombstone-with-text-ids-is-lost.md) | From-kafka lost a tombstone without a word if its key had text around the ids |
-| [attached-table-is-copied-again](attached-table-is-copied-again.md) | from-postgres copies a table with weights after it has been attached or detached. **Open** |
+| [attached-table-is-copied-again](attached-table-is-copied-again.md) | from-postgres copies a table with weights after it has been attached or detached |
 
 | backups, the commands and Python | |
 |---|---|
@@ -353,7 +353,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [live-archive-hides-a-dead-one](live-archive-hides-a-dead-one.md) | A live archive hid a dead one |
 | [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 | [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
-| [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches. **Open** |
+| [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -371,7 +371,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [grid-bound-says-nothing](grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [halted-graph-fills-the-log](halted-graph-fills-the-log.md) | A halted matching stopped all graphs' writes |
-| [halted-graph-has-no-backup](halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Fixed in part** |
+| [halted-graph-has-no-backup](halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing |
 | [halted-move-holds-up-a-drain](halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [large-worker-refuses-large-inserts](large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
 | [log-node-that-never-started-stops-restart](log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
