@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_cluster_state::{ARCHIVES_MAX, ClusterState, Command};
-use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_model::{Batch, FormatVersion, NodeId};
 use roundhouse_protocol::{
     ForgetArchive, FromLeader, ListAddresses, ListBatches, ListResults, NoteArchived, OfferFormat,
 };
@@ -23,6 +24,8 @@ const LAG_MS_MAX: u64 = 30_000;
 const PRESSED_MS: u64 = 2_000;
 /// Nor is one with a longer lag than this, of which the status warns.
 const PROMISED_LAG_MS: u64 = 5_000;
+/// A new leader has heard from every follower within this time.
+const FIRST_NOTE_MS: u64 = 4_000;
 
 /// What each archive has last said, and when.
 #[derive(Default)]
@@ -111,8 +114,12 @@ impl Archives {
         tenure.roll.is_followed = within(LAG_MS_MAX).next().is_some();
         // A follower could not hear a later format than it knows.
         let known = |archive| current.iter().find(|it| it.note.archive == archive).and_then(|it| it.offered());
-        let formats = within(LAG_MS_MAX).map(|it| known(it.0.archive).unwrap_or(cluster_state.format()));
-        tenure.roll.archive_format = formats.min();
+        let running = all.iter().filter(|&&(.., silence_ms)| silence_ms < LAG_MS_MAX);
+        let formats = running.map(|it| known(it.0.archive).unwrap_or(cluster_state.format()));
+        // A standby of 0.4.0 may have led without hearing a follower, and have had the log note that there is none.
+        let has_standbys = cluster_state.log_nodes().count() < cluster_state.placement().nodes.len();
+        let may_hear_more = has_standbys && tenure.age_ms() < FIRST_NOTE_MS;
+        tenure.roll.archive_format = formats.chain(may_hear_more.then(|| cluster_state.format())).min();
         tenure.roll.archive_news = news(&current, cluster_state, tenure).filter(|_| cluster_state.remembers_archives());
     }
 
@@ -166,6 +173,17 @@ async fn forget(log_node: Arc<LogNode>) -> FromLeader<()> {
     Ok(())
 }
 
+/// Passes `note` on if a standby leads, since a follower of 0.4.0 tells only the log nodes.
+fn pass_on(log_node: &LogNode, note: NoteArchived) {
+    let (host, leader) = (log_node.host.clone(), log_node.status.borrow().leader);
+    let is_deaf = |&leader: &NodeId| {
+        log_node.read(|it| !it.remembers_archives() && it.is_log_node(host.id()) && !it.is_log_node(leader))
+    };
+    if let Some(leader) = leader.filter(is_deaf) {
+        tokio::spawn(async move { host.call(leader, &note, Duration::from_millis(PRESSED_MS)).await });
+    }
+}
+
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call: ListBatches| {
@@ -195,6 +213,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         || (),
         move |note| {
             server.archives.hear(note, server.read(ClusterState::forgotten_archives));
+            pass_on(&server, note);
             std::future::ready(())
         },
     );

@@ -3,6 +3,7 @@
 mod dropped;
 mod late;
 mod moves;
+mod old_follower;
 mod requests;
 mod steady;
 mod troubled;
