@@ -71,6 +71,10 @@ impl LogNode {
             return changes.into_iter().map(Command::Enrol).collect();
         }
         let (answers, cut) = (self.ask_workers().await, self.log.cut_index());
+        // An entry has only the fields of the log's format, so this cannot be part of the recovery's own.
+        if let Some(upgrade) = self.read(|cluster_state| self.missed_upgrade(cluster_state)) {
+            return vec![upgrade];
+        }
         let (trial, purges) = self.read(|it| (Draft::of(it), it.purges_before_recovery(&answers.remains, cut)));
         let index = trial.cluster_state().stamp().committed;
         let obstacle = answers.obstacle(&self.merged(trial, &answers.remains, cut), !purges.is_empty());
@@ -86,6 +90,15 @@ impl LogNode {
                 recovery => recovery.into_iter().collect(),
             },
         }
+    }
+
+    /// The entry that raises the format to one that the lost history has reached, so that none of its files runs in an earlier one.
+    ///
+    /// It waits for no member, as all would hear of that format anyway. A log that this program cannot run is first rebuilt.
+    pub fn missed_upgrade(&self, cluster_state: &ClusterState) -> Option<Command> {
+        let (reached, is_forced) = (self.host.format(), self.plan.cluster().generation.number > 0);
+        (is_forced && (FormatVersion::OLDEST..reached).contains(&cluster_state.format()))
+            .then_some(Command::Upgrade(reached))
     }
 
     /// The changes of members that the configuration and the `voters` have, and the log has missed. One that is pending stays so.

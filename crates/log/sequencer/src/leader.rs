@@ -158,7 +158,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.begin_generation().await;
         let chore = log_node.lead(|cluster_state, tenure| {
             log_node.archives.report_to(cluster_state, tenure);
-            let chore = next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms);
+            let upgrade = log_node.missed_upgrade(cluster_state);
+            let chore = upgrade.or_else(|| next_chore(cluster_state, tenure, &log_node.plan, &mut upkept_ms));
             if tenure.roll.disks.wants_checkpoints() {
                 log_node.close_asked.notify_one();
             }

@@ -396,6 +396,11 @@ impl SavedCell {
         Results::skip(&mut saved).and_then(|()| PriceList::load(disk, &mut saved))
     }
 
+    /// The format that it was saved in.
+    pub fn format(&self) -> FormatVersion {
+        self.format
+    }
+
     /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.
     pub fn is_of_first_release(&self) -> bool {
         self.format == FormatVersion::FIRST
@@ -433,11 +438,17 @@ fn parts(&Segment { ref file, which, link, .. }: &Segment) -> io::Result<(Format
 
 /// What a checkpoint of a first cell says of its requests. Damage to the rest of `file` does not matter.
 pub fn read_provenance(file: &dyn File, which: Holding) -> io::Result<Provenance> {
+    read_end(file, which).map(|(provenance, _)| provenance)
+}
+
+/// The same, and the format that it was saved in.
+pub(crate) fn read_end(file: &dyn File, which: Holding) -> io::Result<(Provenance, FormatVersion)> {
     let (footer, place) = Footer::read(file, which)?;
     let mut bytes = vec![0; (place.end - place.start) as usize];
     file.read_at(place.start, &mut bytes)?;
     let is_sound = provenance_checksum(which, &bytes) == footer.provenance_checksum;
-    is_sound.then(|| FormatVersion::decode(&bytes).ok()).flatten().ok_or_else(|| damaged(&name(which)))
+    let decode = || Some((FormatVersion::decode(&bytes).ok()?, FormatVersion::untag(&bytes).ok()?.0));
+    is_sound.then(decode).flatten().ok_or_else(|| damaged(&name(which)))
 }
 
 fn provenance_checksum(which: Holding, provenance: &[u8]) -> [u8; 4] {

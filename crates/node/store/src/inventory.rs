@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use roundhouse_environment::{Disk, File};
-use roundhouse_model::CellId;
+use roundhouse_model::{CellId, FormatVersion};
 use roundhouse_protocol::{Birth, Holding, Inventory};
 
 use crate::chain::Chain;
@@ -95,17 +95,25 @@ pub fn origin_on(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Op
 
 /// What `disk` has of `history`. It reads only the ends of the files, and so lists none as damaged.
 pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
+    take_with_format(disk, history).map(|(inventory, _)| inventory)
+}
+
+/// The same, and the latest format of the checkpoints whose provenances it has.
+pub fn take_with_format(disk: &dyn Disk, history: u64) -> io::Result<(Inventory, Option<FormatVersion>)> {
     let (checkpoints, open) = (list(disk, history)?, |which| disk.open(&file_name(history, which)));
     let is_export = |&which: &Holding| open(which).and_then(|file| export::is_export(&*file)).unwrap_or(false);
-    let provenance = |&which: &Holding| Some((which, checkpoint::read_provenance(&*open(which).ok()?, which).ok()?));
-    Ok(Inventory {
+    let end = |&which: &Holding| Some((which, checkpoint::read_end(&*open(which).ok()?, which).ok()?));
+    let ends = Vec::from_iter(checkpoints.iter().filter(|it| it.cell == CellId(0)).filter_map(end));
+    let format = ends.iter().map(|&(_, (_, format))| format).max();
+    let inventory = Inventory {
         exports: checkpoints.iter().copied().filter(is_export).collect(),
-        provenances: checkpoints.iter().filter(|it| it.cell == CellId(0)).filter_map(provenance).collect(),
+        provenances: ends.into_iter().map(|(which, (provenance, _))| (which, provenance)).collect(),
         layouts: layouts::read(disk, history).ok(),
         eras: layouts::read_eras(disk, history).unwrap_or_default(),
         births: checkpoints.iter().filter_map(|&it| Some((it, birth_on(disk, history, it).ok()??))).collect(),
         served: layouts::read_served(disk, history).unwrap_or_default(),
         checkpoints,
         ..Inventory::default()
-    })
+    };
+    Ok((inventory, format))
 }

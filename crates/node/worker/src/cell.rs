@@ -68,6 +68,8 @@ pub(crate) struct RunningCell<'a> {
     has_pages: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     pub(crate) format: FormatVersion,
+    /// That of the checkpoint which it began from. A forced recovery may give it jobs that an older log has closed in an earlier one.
+    least_format: FormatVersion,
     /// The entry that has closed its latest job, if that runs in a format with timelines.
     pub(crate) closed_at: Option<Position>,
     /// As of its latest job. See [`Finished::cell_per_change`].
@@ -108,7 +110,10 @@ pub(crate) async fn run(
         Some(conversion) => (handle.graph.created, conversion.through),
         None => (after, after.max(handle.graph.since)),
     };
-    let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: loaded }, lease).await?;
+    let from = Holding { measure: handle.measure, cell: id, batch: loaded };
+    let (mut state, saved_in) = load(shared, handle, from, lease).await?;
+    // A job of any format before the oldest is saved in the oldest.
+    let least_format = saved_in.filter(|&it| it > FormatVersion::OLDEST).unwrap_or(FormatVersion::FIRST);
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
     state.undo = has_undo.then(|| UndoLog::new(shared.disk(), first));
     *handle.edges.names.lock() = state.cell.names().as_ref().map(NameTables::downgrade).unwrap_or_default();
@@ -124,7 +129,8 @@ pub(crate) async fn run(
         handle,
         id,
         has_pages: false,
-        format,
+        format: format.max(least_format),
+        least_format,
         closed_at: None,
         cell_per_change: 0,
         last_step: Duration::MAX,
@@ -183,10 +189,16 @@ pub(crate) async fn run(
     }
 }
 
-async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: Lease) -> io::Result<State> {
+/// The cell in the checkpoint `from`, and the format of its file if it has one.
+async fn load(
+    shared: &Arc<Shared>,
+    handle: &CopyHandle,
+    from: Holding,
+    lease: Lease,
+) -> io::Result<(State, Option<FormatVersion>)> {
     let (measure, disk) = (handle.definition.clone(), shared.disk());
     if from.batch == handle.graph.created {
-        return Ok(State {
+        let state = State {
             cell: measure.new_cell(from.cell),
             prover: Prover::new(disk.clone(), None, false),
             history: History::empty_at(disk, from.batch),
@@ -195,14 +207,15 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
             is_within_job: false,
             replay: None,
             _lease: lease,
-        });
+        };
+        return Ok((state, None));
     }
     let began = Instant::now();
     let file = checkpoints::obtain(shared, from).await;
     let (fetching, bytes) = (began.elapsed(), file.len_bytes()?);
     let read = async {
         let saved = Arc::new(contained(shared, handle, move || SavedCell::verified(&file, from)).await?);
-        let (for_history, is_import) = (saved.clone(), from.batch == handle.graph.since);
+        let (for_history, format, is_import) = (saved.clone(), saved.format(), from.batch == handle.graph.since);
         let ((cell, lease), (prover, (history, lineage))) = tokio::try_join!(
             biased;
             contained(shared, handle, move || saved.load(&*measure).map(|cell| (cell, lease))),
@@ -211,7 +224,9 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
                 Ok((prover, for_history.load_history(disk)?))
             })
         )?;
-        Ok(State { cell, history, lineage, prover, undo: None, is_within_job: false, replay: None, _lease: lease })
+        let state =
+            State { cell, history, lineage, prover, undo: None, is_within_job: false, replay: None, _lease: lease };
+        Ok((state, Some(format)))
     };
     let loaded = read.await;
     match loaded {
@@ -297,7 +312,7 @@ impl RunningCell<'_> {
             self.stopwatch.lap("page");
             self.has_pages = page.close.is_none();
             if let Some((job, format)) = page.close {
-                self.format = format;
+                self.format = format.max(self.least_format);
                 self.handle.weight.send_replace(None);
                 return (job, page, idle);
             }

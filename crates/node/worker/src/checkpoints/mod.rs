@@ -51,10 +51,16 @@ pub(crate) fn serve_lists(host: &Host) {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         let damaged = check.get_or_init(|| find_damaged(&host, history)).get().cloned();
         let list = move || {
-            let (is_checking, found) = (damaged.is_none(), inventory::take(&*disk, history).ok()?);
-            Some(Inventory { damaged: damaged.unwrap_or_default(), is_checking, ..found })
+            let (is_checking, (found, format)) =
+                (damaged.is_none(), inventory::take_with_format(&*disk, history).ok()?);
+            Some((Inventory { damaged: damaged.unwrap_or_default(), is_checking, ..found }, format))
         };
-        async move { host.blocking(list).await }
+        async move {
+            let (inventory, format) = host.blocking(list).await?;
+            // The log may be from before an upgrade. The answer names this format, and so tells the leader of it.
+            format.into_iter().for_each(|format| host.learn_format(format));
+            Some(inventory)
+        }
     });
 }
 

@@ -99,6 +99,35 @@ fn a_large_graph_keeps_to_its_switch_cost_from_its_first_job_after_the_upgrade()
 }
 
 #[test]
+fn a_recovery_from_a_log_of_before_the_upgrade_runs_no_later_checkpoint_in_the_old_format() {
+    for manual_batches in [false, true] {
+        let cluster = Cluster { manual_batches, checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) };
+        let mut bids = Bids::start(&cluster, Some(150));
+        let voters = bids.sim.machines.voters();
+        let old_logs = Vec::from_iter(voters.into_iter().map(|node| (node, bids.sim.machines.log_of(node))));
+        restart(&mut bids.sim, FormatVersion::NEWEST);
+        (0..10).for_each(|_| _ = bids.assert_steady());
+        bids.sim.run_for(10 * SECOND);
+        for (node, log) in old_logs {
+            let world = &mut bids.sim.machines.world;
+            world.cut_power(node);
+            let mut files = world.disk(node).copy();
+            files.0.retain(|name, _| !name.starts_with("log-"));
+            files.0.extend(log.0);
+            world.disk(node).restore(&files);
+        }
+        // A member stays away, so the format would not rise by itself.
+        bids.sim.machines.force_recovery(&[NodeId(8)]);
+        bids.sim.run_for(30 * SECOND);
+        // The last of those since the upgrade may be in no checkpoint.
+        bids.sent_count -= 2000;
+        bids.insert(2000);
+        (0..5).for_each(|_| assert_eq!(bids.assert_steady(), 150.0));
+        assert_eq!(get(&mut bids.sim, "status")["format"], FormatVersion::NEWEST.0);
+    }
+}
+
+#[test]
 fn graphs_leave_blocks_after_the_upgrade_and_stay_steady() {
     for (manual_batches, switch_cost) in [(false, None), (false, Some(150)), (true, None), (true, Some(150))] {
         let mut bids = Bids::start(&Cluster { manual_batches, blocks: true, ..Cluster::of_size(5) }, switch_cost);
