@@ -93,6 +93,7 @@ impl<'a> Survey<'a> {
             .then_some(Command::Limit(limits))
             .or_else(|| self.stabilization())
             .or_else(|| self.rescue_by_way_of_disks())
+            .or_else(|| self.roll.disks.misfits.chore(cluster_state))
             .or_else(|| cluster_state.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| cluster_state.following_chore(self.roll.is_followed))
@@ -122,7 +123,7 @@ impl<'a> Survey<'a> {
         let free = pending.map(|(&id, _)| id).filter(|&id| !self.is_log_held(id));
         let mut whole = free.filter_map(|id| Some((id, self.whole_checkpoint(id)?)));
         let first = whole.next()?;
-        Some(match cluster_state.crowd_count() > 0 && cluster_state.has_format_17() && !cluster_state.is_moving() {
+        Some(match cluster_state.crowd_count() > 0 && !cluster_state.is_moving() {
             true => Command::StabilizeEach([first].into_iter().chain(whole).collect()),
             false => Command::Stabilize(first.0, first.1),
         })
