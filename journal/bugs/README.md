@@ -354,6 +354,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [short-disks-outrun-the-follower](short-disks-outrun-the-follower.md) | On short disks, the log was cut under a follower that kept its promise |
 | [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
 | [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches. **Open** |
+| [standby-raises-the-format-under-an-old-follower](standby-raises-the-format-under-an-old-follower.md) | the follower was shut out, the status had no warning, and the archive got a gap. |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -641,6 +642,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [passing-507-in-a-manual-batch](passing-507-in-a-manual-batch.md) | The charge for unsaved updates gave 507 where only a close could bring a checkpoint; it still can within one batch. **Open** |
 | [old-upgrade-withdraws-results](old-upgrade-withdraws-results.md) | After an upgrade from 0.3.0 or earlier, old results answer 410, and so do plain reads under an open manual batch. **Open** |
 | [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
+| [recovery-runs-later-checkpoints-in-the-old-format](recovery-runs-later-checkpoints-in-the-old-format.md) | after a recovery from a log of before the upgrade, a large matching's summary and pairs disagreed for good. |
 
 | moves, growth and room | |
 |---|---|
