@@ -129,7 +129,7 @@ impl<W: Weight> Progress<W> {
         if self.may_dangle {
             self.may_dangle = !course.tell_broken(market, outbox);
         }
-        if course.widen((market, kept), step, inbox, outbox) {
+        if course.step_between_passes((market, kept), step, inbox, outbox) {
             return;
         }
         if course.crosses(step) {

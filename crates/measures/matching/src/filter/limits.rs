@@ -122,6 +122,11 @@ impl Limits {
         self.widely * self.lens[0] * self.lens[1]
     }
 
+    /// The claims that a cell gives readers between two passes. Each cell of its column may answer each with a pair.
+    pub fn grants(&self) -> usize {
+        (self.told / self.lens[Side::Right]).max(1)
+    }
+
     /// The hops that a cell sends.
     pub fn hops(&self) -> usize {
         self.widely + self.widely / 4

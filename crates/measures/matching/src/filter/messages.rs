@@ -45,6 +45,10 @@ pub const RULINGS: Topic<Ruling> = Topic::new(11);
 /// The hash of an end of an undone pair that it leaves asleep.
 pub const WIDELY_SLEEPING: Topic<u32> = Topic::new(12);
 
+/// Between passes, to each line: the ends of the claimed pairs that readers lack. Then to the column: undone pairs that may give way to those.
+pub const OWED: Topic<u64> = Topic::new(6);
+pub const LEAVERS: Topic<Pair> = Topic::new(7);
+
 /// To a home: a pair's edge has gone or has another weight. It takes that at once.
 pub const fn broken<W>() -> Topic<PairChange<W>> {
     Topic::new(30)
@@ -150,6 +154,8 @@ packed! {
         change: Sum,
         /// Changes that the result must have, and that are not in this pass.
         owed: u32,
+        /// The claims among those.
+        owed_claims: u32,
         /// Those that are in it: claims among the differences, and pairs that have lost their places.
         claimed: u32,
         evicted: u32,
@@ -190,6 +196,6 @@ impl Sums {
                 }
             };
         }
-        added!(owed claimed evicted backlog blind unjudged sweeping sleeping stale put_off revised overflows unready)
+        added!(owed owed_claims claimed evicted backlog blind unjudged sweeping sleeping stale put_off revised overflows unready)
     }
 }

@@ -20,6 +20,7 @@
 //! - **Steady.** A pass is published only when the auction would end its job at that cut, and any connected part of it pays.
 //! - **Bounded.** A pass may leave any difference out, which then stays as it is. So everything that it carries has a limit (`limits`).
 //! - **Cheap.** A chain that has stopped changing falls asleep, until a change touches it (`sleep`).
+//! - **Claims come.** Those that a pass leaves out reach readers without one (`grants`).
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
@@ -27,6 +28,7 @@
 //!   and fills the places that those leave spare.
 
 mod chains;
+mod grants;
 mod index;
 mod lag;
 mod limits;
@@ -52,6 +54,7 @@ use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
 use crate::{Batching, Matching};
 use chains::Terms;
+use grants::Grants;
 use lag::{Lag, Remedy};
 pub use limits::Limits;
 use limits::Size;
@@ -68,8 +71,6 @@ pub const FORMAT: Format = *b"filter02";
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
 /// The differences have no more to give after so many passes without progress.
 const BARREN_MAX: u8 = 24;
-/// Nothing proves that progress comes to an end. So a job that P4 or a claim still holds up after so many passes stands aside.
-const PASSES_MAX: u32 = 1_500;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
 const PASSES_PER_WIDE: usize = 4;
@@ -147,7 +148,7 @@ pub enum Verdict {
     Stop,
     /// The auction returns to the readers' pairs.
     Retreat,
-    /// Readers get the auction's pairs as they are, as P4 or a claim needs a chain that no pass can hold.
+    /// Readers get the auction's pairs as they are, as P4 needs a chain that no pass can hold.
     StandAside,
 }
 
@@ -163,6 +164,7 @@ pub struct Course<W> {
     pass: Option<Pass<W>>,
     rush: Rush<W>,
     wide: Option<Wide>,
+    grants: Option<Grants>,
     /// Whether readers have fallen so far behind that a wide pass is due, once a pass has ended.
     is_behind: Option<bool>,
     /// The digest of their pairs when the last one began.
@@ -205,6 +207,7 @@ impl<W: Weight> Course<W> {
             pass,
             rush,
             wide: None,
+            grants: None,
             is_behind: None,
             widened_from: None,
             pairs,
@@ -239,22 +242,23 @@ impl<W: Weight> Course<W> {
         self.effects.tell_broken(market, &self.limits, outbox)
     }
 
-    /// Takes a wide pass one `step` further, if there is one. Returns whether it goes on, so that no other may begin.
-    pub fn widen(
+    /// Takes a wide pass or the grants one `step` further. Returns whether either goes on, so that no pass may begin.
+    pub fn step_between_passes(
         &mut self,
         (market, kept): (&mut Market<W>, &mut Kept),
         step: u32,
         inbox: &Inbox,
         outbox: &mut Outbox,
     ) -> bool {
-        let change = |pair: messages::Pair, has_begun| {
+        let mut change = |pair: messages::Pair, has_begun| {
             pair.add_to(&mut self.effects.broken, has_begun);
             crate::lists::push(&mut self.rush.ruled, pair.change(has_begun));
         };
         let (cell, at) = ((&mut *market, &mut kept.sleepers), (step, &self.limits));
-        self.wide.take_if(|wide| wide.step(cell, at, inbox, outbox, change));
+        self.wide.take_if(|wide| wide.step(cell, at, inbox, outbox, &mut change));
+        self.grants.take_if(|grants| grants.step(market, at, inbox, outbox, change));
         self.rush.send_ruled(market, &self.limits, outbox);
-        self.wide.is_some()
+        self.wide.is_some() || self.grants.is_some()
     }
 
     pub fn is_widening(&self) -> bool {
@@ -413,6 +417,10 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
+        if market.here == [0, 0] && std::env::var("TRACE").is_ok() {
+            let Sums { owed, claimed, backlog, blind, unjudged, sweeping, put_off, overflows, unready, evicted, .. } = sums;
+            eprintln!("TRACE {step} still {} near {} owed {owed} wc {} claimed {claimed} ev {evicted} backlog {backlog} blind {blind} unj {unjudged} sw {sweeping} put {put_off} ov {overflows} unr {unready} barren {barren} w {} lag {lag} links {} longest {} caution {} lim {} {} {} {}", ending.is_still, is_near(after), withheld.has_claim, {after.weight}, findings.chains.links.len(), growing.longest, kept.caution, limits.judged, limits.told, limits.named, limits.widely);
+        }
         let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
@@ -435,8 +443,8 @@ impl<W: Weight> Course<W> {
                 kept.sleepers.sweep_again();
             }
             self.pairs = self.pairs.plus(sums.change).plus(withheld.sum);
-            self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         }
+        self.records = (self.records.0.min(sums.backlog), self.records.1.max(growing.longest));
         (kept.barren, self.is_draining, self.published_count) = (barren, true, self.published_count + 1);
         let pending = sums.put_off + sums.backlog * sums.blind.min(1) + sums.unjudged * sums.sweeping.min(1);
         // A stream's job needs only so much as proves it, which the next few passes may bring.
@@ -453,7 +461,11 @@ impl<W: Weight> Course<W> {
             false if is_enough && is_clogged && may_clear => Verdict::Stop,
             _ if is_enough && is_clogged => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
-            _ if !is_good && self.published_count >= PASSES_MAX => Verdict::StandAside,
+            _ if (sums.owed_claims > 0 || withheld.has_claim) && sums.unready == 0 => {
+                market.unready();
+                (self.grants, self.rush.clearances, kept.barren) = (Some(Grants::new(step)), None, 0);
+                Verdict::Stop
+            }
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
                 self.wide = Some(Wide::new(step, Terms::new(switch_cost, ending.has_changed_graph)));

@@ -250,6 +250,7 @@ impl Findings {
             Self { chains: Chains::default(), sums: all.fold(Sums::default(), Sums::plus), known: Vec::new() };
         if findings.is_void() {
             findings.sums.owed += findings.sums.claimed + findings.sums.evicted;
+            findings.sums.owed_claims += findings.sums.claimed;
             findings.sums.change = Sum::default();
         } else {
             findings.chains = Chains::hear(inbox);

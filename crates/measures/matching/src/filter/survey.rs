@@ -288,6 +288,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
             self.sums.backlog += 1;
             self.sums.blind |= u32::from(undone.exists());
             self.sums.owed += u32::from(is_claimed || is_awaited);
+            self.sums.owed_claims += u32::from(is_claimed);
             return false;
         };
         self.told = told;
@@ -303,6 +304,7 @@ impl<'a, 'b, W: Weight> Survey<'a, 'b, W> {
         if !is_judged {
             self.sums.backlog += 1;
             self.sums.owed += u32::from(is_claimed);
+            self.sums.owed_claims += u32::from(is_claimed);
             return false;
         }
         (self.judged, self.made) = (self.judged - undone_count, self.made - made_count);
