@@ -27,6 +27,8 @@ pub enum Bug {
     DeadlinesHidden,
     /// The filter publishes every change that gains, and still reports the switch cost.
     SwitchCostIgnored,
+    /// The filter goes by half the switch cost although P4 does not need that, and says so.
+    SwitchCostHalved,
 }
 
 thread_local! {

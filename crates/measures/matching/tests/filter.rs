@@ -137,7 +137,7 @@ fn differences_that_stand_cost_next_to_no_messages() {
 
 #[test]
 fn it_leaves_format_17_to_the_auction_and_then_begins_from_the_last_result() {
-    let mut plain = Checked::with_costs(setup(3, (2, 2), 1 << 20), None, 50);
+    let mut plain = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).with_measure(|it| it.with_costs(None, 50));
     let mut grid = Checked::with_weights(setup(3, (2, 2), 1 << 20), true).filtered(50);
     let batch = |number: u64| edges(if number == 0 { 0..12_000 } else { 12_000 + 300 * number..12_300 + 300 * number });
     FormatVersion(17).applying_to(|| {
@@ -289,7 +289,7 @@ fn wide_passes_and_the_retreats_after_them_keep_every_promise() {
     side_by_side([((1, 2), 5), ((3, 3), 5), ((2, 5), 40), ((6, 4), 0)], |(shape, cost)| {
         let (mut grid, mut long_count) = (filtered(setup(1, shape, TINY), true, cost), 0);
         grid.run(&Vec::from_iter((0..300).map(|right| Update::capacity(right, 2 + right as u32 % 9))));
-        for batch in 0..40 {
+        for batch in 0..60 {
             let edge =
                 |i: u64| Update::weighted(mix(i) % 4000, mix(!i) % 2500, (100 + i / 100 + mix(i << 20) % 99) as u32);
             let mut updates = Vec::from_iter((1500 * batch..1500 * batch + 1500).map(edge));

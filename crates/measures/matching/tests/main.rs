@@ -63,6 +63,7 @@ suite! { auction, Stream, Auction:
     mod refinement;
     mod short_jobs;
     mod filter;
+    mod filter_behind;
     mod slices;
     #[cfg(feature = "planted-bugs")] mod planted;
     #[cfg(feature = "planted-bugs")] mod bids_planted;

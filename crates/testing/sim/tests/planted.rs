@@ -105,6 +105,15 @@ fn a_filter_that_ignores_the_switch_cost_is_caught() {
 }
 
 #[test]
+fn a_switch_cost_that_is_lowered_without_need_is_caught() {
+    let run = |seed| {
+        matching::plant(Some(matching::Bug::SwitchCostHalved));
+        Scenario::with_dispatchers(seed).with_filter().run()
+    };
+    assert_noticed(0..150, run, |why| why.starts_with("Steady") && why.contains("without need"));
+}
+
+#[test]
 fn a_retry_judged_twice_is_caught() {
     let is_noticed = |why: &str| why.contains("got another") && why.contains("Judged");
     assert_caught_among_dispatchers(|| roundhouse_sequencer::planted::retry_applied_twice(true), is_noticed);

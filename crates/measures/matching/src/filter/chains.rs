@@ -72,6 +72,12 @@ impl Terms {
         Self { switch_cost_hundredths, takes_ties }
     }
 
+    /// Whether a `made` pair gains more than the switch cost of the `undone` ones that give way to it.
+    pub fn pays<'a>(self, made: Pair, undone: impl Iterator<Item = &'a Pair>) -> bool {
+        let value = |pair, flags| self.value(Difference { pair, flags });
+        value(made, 0) > undone.map(|&pair| value(pair, UNDONE)).sum()
+    }
+
     fn value(self, it: Difference) -> i128 {
         let weight = 100 * i128::from(it.pair.weight);
         // The lowest bits break ties.

@@ -122,9 +122,9 @@ impl Limits {
         self.widely * self.lens[0] * self.lens[1]
     }
 
-    /// The claims that a cell gives readers between two passes. Each cell of its column may answer each with a pair.
-    pub fn grants(&self) -> usize {
-        (self.told / self.lens[Side::Right]).max(1)
+    /// The made pairs of a cell in a turn of singles. One cell may have to answer each of a line's with a pair.
+    pub fn singles(&self) -> usize {
+        (2 * self.told / self.lens[0].max(self.lens[1]).max(2)).max(1)
     }
 
     /// The hops that a cell sends.

@@ -45,9 +45,9 @@ pub const RULINGS: Topic<Ruling> = Topic::new(11);
 /// The hash of an end of an undone pair that it leaves asleep.
 pub const WIDELY_SLEEPING: Topic<u32> = Topic::new(12);
 
-/// Between passes, to each line: the ends of the claimed pairs that readers lack. Then to the column: undone pairs that may give way to those.
-pub const OWED: Topic<u64> = Topic::new(6);
-pub const LEAVERS: Topic<Pair> = Topic::new(7);
+/// In a turn of singles, after their [`MADE_ENDS`]: the undone pairs that are in their way, and then the loads of those that give way.
+pub const LEAVERS: Topic<Pair> = Topic::new(6);
+pub const OUSTED: Topic<u64> = Topic::new(8);
 
 /// To a home: a pair's edge has gone or has another weight. It takes that at once.
 pub const fn broken<W>() -> Topic<PairChange<W>> {

@@ -20,7 +20,7 @@
 //! - **Steady.** A pass is published only when the auction would end its job at that cut, and any connected part of it pays.
 //! - **Bounded.** A pass may leave any difference out, which then stays as it is. So everything that it carries has a limit (`limits`).
 //! - **Cheap.** A chain that has stopped changing falls asleep, until a change touches it (`sleep`).
-//! - **Claims come.** Those that a pass leaves out reach readers without one (`grants`).
+//! - **Nothing starves.** A claim that a pass leaves out reaches readers without one, as do pairs that P4 has long waited for (`singles`).
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
 //!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
@@ -28,7 +28,6 @@
 //!   and fills the places that those leave spare.
 
 mod chains;
-mod grants;
 mod index;
 mod lag;
 mod limits;
@@ -36,6 +35,7 @@ mod lines;
 mod messages;
 mod pass;
 mod rush;
+mod singles;
 mod sleep;
 mod survey;
 mod updates;
@@ -49,18 +49,18 @@ use roundhouse_rounds::{Format, Loader, Saver, View};
 use crate::auction::{Market, PairChange, Request};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::store::Sum;
+use crate::store::{Slot, Sum};
 use crate::switch_cost::ChosenSwitchCost;
 use crate::weight::Weight;
 use crate::{Batching, Matching};
 use chains::Terms;
-use grants::Grants;
 use lag::{Lag, Remedy};
 pub use limits::Limits;
 use limits::Size;
 use messages::{SHRUNK, Sums};
 use pass::{Findings, Pass};
 use rush::Rush;
+use singles::Singles;
 use sleep::Sleepers;
 use survey::Survey;
 use updates::Effects;
@@ -69,7 +69,8 @@ use wide::Wide;
 pub const FORMAT: Format = *b"filter02";
 /// Jobs of earlier formats publish the auction's own pairs.
 pub const FILTERED_FROM: FormatVersion = FormatVersion(18);
-/// The differences have no more to give after so many passes without progress.
+/// The differences have no more to give after so many passes without progress. That comes to an end, as it is a difference fewer
+/// beside an auction that stands still, a new record, or a quota of broken pairs.
 const BARREN_MAX: u8 = 24;
 /// After so many, or if more are needed than a wide pass takes time, it is time for one.
 const BARREN_TO_WIDEN: u8 = 2;
@@ -79,10 +80,12 @@ const CLEARING_PASSES_MAX: u32 = 16;
 /// A bulk load, or a job with a great lag, leaves its backlog to later jobs after so many passes beside its last.
 const BULK_PASSES_MAX: u32 = 1;
 
-/// What every cell keeps from one job to the next. All but the sleepers is the same in all of them.
+/// What every cell keeps from one job to the next. All but the first two is the same in all of them.
 #[derive(Default)]
 pub struct Kept {
     sleepers: Sleepers,
+    /// The load with which the next turn of singles begins.
+    singles_from: Slot,
     switch_cost: ChosenSwitchCost,
     /// How often the number of made pairs in a pass is halved, as many have been blocked.
     caution: u8,
@@ -104,6 +107,7 @@ impl Kept {
         saver.record(self.switch_cost)?;
         saver.record([self.caution, self.barren, self.is_loaded.into()])?;
         saver.record(self.lag)?;
+        saver.record(self.singles_from)?;
         self.sleepers.save(&mut saver)?;
         saver.finish()
     }
@@ -111,8 +115,16 @@ impl Kept {
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
         let (switch_cost, [caution, barren, is_loaded], lag) = (loader.record()?, loader.record()?, loader.record()?);
-        let sleepers = Sleepers::load(&mut loader)?;
-        loader.finish().map(|()| Self { sleepers, switch_cost, caution, barren, is_loaded: is_loaded == 1, lag })
+        let (singles_from, sleepers) = (loader.record()?, Sleepers::load(&mut loader)?);
+        loader.finish().map(|()| Self {
+            sleepers,
+            singles_from,
+            switch_cost,
+            caution,
+            barren,
+            is_loaded: is_loaded == 1,
+            lag,
+        })
     }
 }
 
@@ -164,7 +176,9 @@ pub struct Course<W> {
     pass: Option<Pass<W>>,
     rush: Rush<W>,
     wide: Option<Wide>,
-    grants: Option<Grants>,
+    singles: Option<Singles>,
+    /// The digest of the readers' pairs before those, until the next pass has ended.
+    before_singles: Option<u64>,
     /// Whether readers have fallen so far behind that a wide pass is due, once a pass has ended.
     is_behind: Option<bool>,
     /// The digest of their pairs when the last one began.
@@ -207,7 +221,8 @@ impl<W: Weight> Course<W> {
             pass,
             rush,
             wide: None,
-            grants: None,
+            singles: None,
+            before_singles: None,
             is_behind: None,
             widened_from: None,
             pairs,
@@ -242,7 +257,7 @@ impl<W: Weight> Course<W> {
         self.effects.tell_broken(market, &self.limits, outbox)
     }
 
-    /// Takes a wide pass or the grants one `step` further. Returns whether either goes on, so that no pass may begin.
+    /// Takes a wide pass or a turn of singles one `step` further. Returns whether either goes on, so that no pass may begin.
     pub fn step_between_passes(
         &mut self,
         (market, kept): (&mut Market<W>, &mut Kept),
@@ -256,9 +271,9 @@ impl<W: Weight> Course<W> {
         };
         let (cell, at) = ((&mut *market, &mut kept.sleepers), (step, &self.limits));
         self.wide.take_if(|wide| wide.step(cell, at, inbox, outbox, &mut change));
-        self.grants.take_if(|grants| grants.step(market, at, inbox, outbox, change));
+        self.singles.take_if(|singles| singles.step((market, &mut kept.singles_from), at, inbox, outbox, change));
         self.rush.send_ruled(market, &self.limits, outbox);
-        self.wide.is_some() || self.grants.is_some()
+        self.wide.is_some() || self.singles.is_some()
     }
 
     pub fn is_widening(&self) -> bool {
@@ -383,7 +398,7 @@ impl<W: Weight> Course<W> {
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
-        let has_progress = after.digest != before.digest
+        let has_progress = after.digest != self.before_singles.take().unwrap_or(before.digest)
             || sums.unready > 0
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
@@ -417,10 +432,6 @@ impl<W: Weight> Course<W> {
                         || (!is_void && sums.backlog == 0)
                 }
             };
-        if market.here == [0, 0] && std::env::var("TRACE").is_ok() {
-            let Sums { owed, claimed, backlog, blind, unjudged, sweeping, put_off, overflows, unready, evicted, .. } = sums;
-            eprintln!("TRACE {step} still {} near {} owed {owed} wc {} claimed {claimed} ev {evicted} backlog {backlog} blind {blind} unj {unjudged} sw {sweeping} put {put_off} ov {overflows} unr {unready} barren {barren} w {} lag {lag} links {} longest {} caution {} lim {} {} {} {}", ending.is_still, is_near(after), withheld.has_claim, {after.weight}, findings.chains.links.len(), growing.longest, kept.caution, limits.judged, limits.told, limits.named, limits.widely);
-        }
         let may_retreat = is_good && !is_behind && is_astray && is_exhausted && !self.has_retreated;
         if may_retreat && ending.is_over && !is_manual && after.digest == before.digest && !self.is_draining {
             return self.retreat(market, kept);
@@ -462,9 +473,7 @@ impl<W: Weight> Course<W> {
             _ if is_enough && is_clogged => self.retreat(market, kept),
             _ if is_enough => Verdict::Publish(after),
             _ if (sums.owed_claims > 0 || withheld.has_claim) && sums.unready == 0 => {
-                market.unready();
-                (self.grants, self.rush.clearances, kept.barren) = (Some(Grants::new(step)), None, 0);
-                Verdict::Stop
+                self.take_singles(market, step, after)
             }
             _ if may_widen && (is_behind || (is_slow && !is_exhausted)) => {
                 market.unready();
@@ -487,7 +496,10 @@ impl<W: Weight> Course<W> {
             _ if barren >= BARREN_MAX => Verdict::StandAside,
             _ => {
                 self.has_cheapened |= is_exhausted;
-                Verdict::Stop
+                match !is_near(after) && sums.unready == 0 && self.published_count as usize >= PASSES_PER_WIDE {
+                    true => self.take_singles(market, step, after),
+                    false => Verdict::Stop,
+                }
             }
         }
     }
@@ -495,6 +507,14 @@ impl<W: Weight> Course<W> {
     /// Tidies up after the job.
     pub fn end(&mut self, market: &mut Market<W>) {
         market.end_rush();
+    }
+
+    /// Begins a turn of singles in `step`, when readers have these `pairs`.
+    fn take_singles(&mut self, market: &mut Market<W>, step: u32, pairs: Sum) -> Verdict {
+        market.unready();
+        self.singles = Some(Singles::new(step, Terms::new(self.switch_cost_hundredths(), false)));
+        (self.before_singles, self.rush.clearances) = (Some(pairs.digest), None);
+        Verdict::Stop
     }
 
     fn retreat(&mut self, market: &mut Market<W>, kept: &mut Kept) -> Verdict {
@@ -509,6 +529,10 @@ impl Kept {
     fn choose_switch_cost(&mut self, ending: &Ending, sums: &Sums, pairs: Sum) -> u64 {
         let measure = ending.measure;
         if let Some(switch_cost) = measure.filter.and_then(|it| it.switch_cost) {
+            #[cfg(feature = "planted-bugs")]
+            if crate::planted::is_planted(crate::planted::Bug::SwitchCostHalved) {
+                return 100 * u64::from(switch_cost / 2);
+            }
             return 100 * u64::from(switch_cost);
         }
         let needs_none = ending.needs_no_switch_cost || !measure.is_weighted;

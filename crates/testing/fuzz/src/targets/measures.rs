@@ -35,6 +35,8 @@ struct Job {
 pub(super) enum Method {
     Auction,
     Filter,
+    /// Its cells are too small for its passes, so it has sleepers, wide passes and singles.
+    LaggingFilter,
     Exact,
     Betweenness,
 }
@@ -63,6 +65,14 @@ fn record(method: Method) -> (Arc<dyn Measure>, Vec<Job>) {
             let load = (0..300).map(bid).chain(light).chain([Update::capacity(0, 5)]).collect();
             let changes = (300..400).map(bid).chain([Update::claim(bid(0).src, bid(0).dst, 7)]).collect();
             (Arc::new(matching), vec![load, changes, (400..430).map(bid).collect(), Vec::new()])
+        }
+        Method::LaggingFilter => {
+            let matching = Matching::new(Setup { cell_bytes_max: 1, ..setup }).weighted(true).with_costs(None, 30);
+            let bid = |number, least| Update::weighted(number, number % 400, least + (mix(number) >> 58) as u32);
+            let fleets = (0..400).map(|right| Update::capacity(right, 2));
+            let load = (0..800).map(|it| bid(it, 100)).chain(fleets).collect();
+            let rivals = (800..1600).map(|it| bid(it, 1_000)).chain([Update::claim(0, 0, 7)]).collect();
+            (Arc::new(matching.filtered(Filter { switch_cost: Some(30) })), vec![load, rivals, Vec::new(), Vec::new()])
         }
         Method::Betweenness => {
             let mut graph = Traffic::new(roads(100, 1), 1);
@@ -153,7 +163,8 @@ pub(super) fn checkpoints(method: Method) -> Target {
 
 /// A summary that decodes must encode to the same bytes.
 pub(super) fn summaries() -> Target {
-    let samples = [Method::Auction, Method::Betweenness].into_iter().flat_map(|it| record(it).1).map(|job| job.summary);
+    let methods = [Method::Auction, Method::Filter, Method::Exact, Method::Betweenness];
+    let samples = methods.into_iter().flat_map(|it| record(it).1).map(|job| job.summary);
     Target::new(samples, |input| {
         let exactness = roundhouse_matching::Exactness::decode(input);
         let matching = roundhouse_matching::Summary::decode(input)

@@ -38,12 +38,14 @@ targets! {
     summaries => measures::summaries(),
     matching_letters => measures::messages(Method::Auction),
     filter_letters => measures::messages(Method::Filter),
+    lagging_filter_letters => measures::messages(Method::LaggingFilter),
     betweenness_letters => measures::messages(Method::Betweenness),
     // From a node's own disk.
     identity => disk::identity(),
     log_files => disk::log_files(),
     matching_checkpoints => measures::checkpoints(Method::Auction),
     filter_checkpoints => measures::checkpoints(Method::Filter),
+    lagging_filter_checkpoints => measures::checkpoints(Method::LaggingFilter),
     exact_checkpoints => measures::checkpoints(Method::Exact),
     betweenness_checkpoints => measures::checkpoints(Method::Betweenness),
     // From an operator.

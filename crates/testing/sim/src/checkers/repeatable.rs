@@ -20,6 +20,7 @@ pub(super) struct CalmResult {
     pub(super) pairs: BTreeSet<Edge>,
     pub(super) claims: BTreeSet<Edge>,
     pub(super) exactness: Option<Exactness>,
+    pub(super) upper_bound: u64,
     pub(super) exchanges: u32,
 }
 
@@ -44,8 +45,9 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Result<Vec
         }
         let [pairs, claims] = [Table::PairsByLeft, Table::Claims]
             .map(|table| calm.entries(table as u8).map(|(left, right, _)| (left, right)).collect());
-        results.push(CalmResult { pairs, claims, exactness: Exactness::decode(&outcome.summary), exchanges });
         let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");
+        let (exactness, upper_bound) = (Exactness::decode(&outcome.summary), figures.upper_bound);
+        results.push(CalmResult { pairs, claims, exactness, upper_bound, exchanges });
         for &(exchange, content) in &batch.shown {
             let Ask::Read(what, _) = exchange.ask else { continue };
             let expected = match content {

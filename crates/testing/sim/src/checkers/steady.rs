@@ -1,4 +1,4 @@
-//! P10: each connected part of a change gains the switch cost for every pair that it undoes.
+//! P10: each connected part of a change gains the switch cost for every pair that it undoes. That is the definition's, unless P4 needs a lower one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +33,15 @@ pub(super) fn check(truth: &Truth, results: &[CalmResult], cluster: &Cluster) ->
         let is_lowered = |right| graph.capacity(right) < old_claims(right).max(*capacities.get(&right).unwrap_or(&1));
         let is_exempt = |(left, right): Edge| lefts.contains(&left) || rights.contains(&right) || is_lowered(right);
         let standing = BTreeSet::from_iter(old.pairs.iter().copied().filter(|it| graph.contains(it.0, it.1)));
+        if cluster.compat_switch_cost.is_some_and(|defined| exactness.switch_cost_hundredths < 100 * u64::from(defined))
+        {
+            // To keep these pairs and change no others would have been a result too.
+            let kept = standing.difference(&interrupted).filter(|&&pair| !is_exempt(pair));
+            let weight: u128 = kept.filter_map(|it| graph.weight(it.0, it.1)).map(u128::from).sum();
+            let is_needed =
+                1000 * u128::from(new.upper_bound) > weight * (2000 + u128::from(cluster.epsilon_thousandths));
+            require!(is_needed, "batch {} has {exactness:?} without need, as old pairs weigh {weight}", batch.number);
+        }
         // Cells cannot tell where requests end, so the promise must hold however the batch was cut into those.
         for old_pairs in [&standing - &interrupted, standing] {
             for switch in Switch::between(&old_pairs, &new.pairs).iter().filter(|it| !it.pairs().any(is_exempt)) {

@@ -62,13 +62,19 @@ impl Past {
             && life.are_consecutive(earlier, number)
         {
             verdict.count("consecutive results");
+            let is_standing = |pair: &Pair| self.absent.get(pair).is_none_or(|&batch| batch <= earlier);
             let mut standing = missing(old, new);
-            standing.retain(|pair| self.absent.get(pair).is_none_or(|&batch| batch <= earlier));
+            standing.retain(is_standing);
             let is_lowered = |right| highest(right, earlier + 1) > result.graph.capacity(right);
             let exempt = result.exempt_vertices(&old_claims, &claims);
             let is_exempt = |&(left, right): &Pair| {
                 exempt.contains(&(Side::Left, left)) || exempt.contains(&(Side::Right, right)) || is_lowered(right)
             };
+            if life.graph.switch_cost.is_some_and(|defined| steadiness.hundredths() < 100 * u64::from(defined)) {
+                let kept = old.iter().filter(|&pair| is_standing(pair) && !is_exempt(pair));
+                let weight = kept.filter_map(|&pair| result.graph.worth(pair)).sum();
+                findings.push(self.check_need(weight, summary.summary.upper_bound, steadiness));
+            }
             // A known issue: without a filter, the auction publishes chains of evictions that it has not finished.
             let is_filtered = self.settings.has_filter || life.graph.switch_cost.is_some();
             let may_lose = !is_filtered && steadiness.hundredths() == 0 && !steadiness.exact;
@@ -90,9 +96,17 @@ impl Past {
             verdict.breach(rule, format!("{exchange}: {what:.600}"));
         }
     }
+
+    /// P4 needs no lower switch cost if the old pairs that nothing forces out, which have this `weight`, are near enough to the `bound`.
+    fn check_need(&self, weight: u64, bound: u64, steadiness: Steadiness) -> Finding {
+        let factor_thousandths = 2000 + u128::from(self.settings.epsilon_thousandths);
+        require(1000 * u128::from(bound) > u128::from(weight) * factor_thousandths, Rule::P10Steady, || {
+            format!("{steadiness:?} is lowered without need, as old pairs weigh {weight} and the bound is {bound}")
+        })
+    }
 }
 
-/// A result has its definition's switch cost, or a lower one if P4 needs that.
+/// A result has its definition's switch cost at most.
 fn check_stated_cost(steadiness: Steadiness, defined: u32, verdict: &mut Verdict) -> Finding {
     (steadiness.hundredths() < 100 * u64::from(defined)).then(|| verdict.count("lowered switch costs"));
     require(steadiness.hundredths() <= 100 * u64::from(defined), Rule::P10Steady, || {

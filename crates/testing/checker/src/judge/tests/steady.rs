@@ -51,6 +51,20 @@ fn p10_lets_no_graph_with_a_switch_cost_change_for_a_loss_whatever_it_reports() 
 }
 
 #[test]
+fn p10_catches_a_switch_cost_that_is_lower_than_p4_needs() {
+    // The old pairs weigh 13, which is near enough to a bound of 27, and not to one of 28.
+    let lowered = |bound: u64| {
+        let mut events = released(&[], &SWITCHED, 4.0, false);
+        let summary = with(with(result(3, &SWITCHED, 0), "switch_cost", 4.into()), "exact", false.into());
+        events[1] = sums_up(with(summary, "upper_bound", bound.into()));
+        events
+    };
+    assert!(is_caught(Some(5), &lowered(27)));
+    assert!(!is_caught(Some(5), &lowered(28)));
+    assert!(!is_caught(Some(4), &lowered(27)));
+}
+
+#[test]
 fn p10_lets_no_filtered_job_change_for_a_loss() {
     assert_breaks(&[], &released(&[], &[(1, 7), (3, 8)], 0.0, false));
     let filter = Event::Settings(Settings { has_filter: true, ..Settings::default() });
