@@ -149,7 +149,7 @@ The gate was the auction's quality within 0.01, with no job of many more rounds.
 | `market-fleets` | 1M | 8×8, 2 | 0.979, **0.939** | 2, **16** | 25.1, 23.3 |
 | `tenders` | 1M | 8×8, 2 | 0.955, **0.908** | 2, **32** | 36.3, 24.1 |
 
-The second to the sixth line are from before retreats were added. The machine had a load of 100 to 200, so CPU figures are rough. `a_busy_market_on_a_large_grid_keeps_its_jobs_short` is expected to fail.
+The second to the sixth line are from before retreats were added. The machine had a load of 100 to 200, so CPU figures are rough. `a_busy_market_on_a_large_grid_keeps_its_jobs_short` is expected to fail, and so is `in_a_busy_market_on_a_large_grid_readers_have_nearly_the_auctions_weight`, at a share of 0.96.
 On 128 real nodes in the dev profile, also before retreats, `weighted-delay` peaked at 54 MiB and proved 0.829 at least, where it had proved 0.677. Its longest job took 17 rounds. Under that load it saved 334,000 updates a second of 500,000, so its freshness says nothing. `quick-storm` peaked at 47 MiB, took 7 rounds at most, and proved 0.592 at least.
 
 ## What went wrong on the way
@@ -183,7 +183,7 @@ With the filter under most of the auction's tests, no result was wrong. Limits o
 | `tenders` under a trickle, with the default S | 0.985 | 0.954 | Nothing: the switch cost keeps pairs that the test expects to change. |
 
 - A claim on a fleet's pair that readers lack takes at least two more rounds.
-- If P4 or a claim needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. [Claims beside a mass outbidding](bugs/claims-beside-outbidding.md) get there on the smallest nodes.
+- If P4 needs a chain that 24 passes have brought no nearer, the filter stands aside, and the result has an S of 0 and may undo pairs at a loss. No input is known that gets there, since [singles](bugs/claims-beside-outbidding.md) go between the passes.
 - The marks take a quarter of a byte a load, and as much again in a long job, and a capacity's update 16 bytes until its job begins. These come out of the working memory, which stops growing at 20 MiB. A full cell of gigabytes of lone edges can thus be 1.5% over its charge.
 - In an ordinary pass all cells judge the same chains: 18,000 pairs on nodes of 64 MiB, or 32,000 in a large one.
 

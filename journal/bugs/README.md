@@ -59,7 +59,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [idle-capacities-slow-every-job](idle-capacities-slow-every-job.md) | Millions of capacities made every job of a small graph take seconds |
 | [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
 | [shrinking-fleet-takes-hundreds-of-rounds](shrinking-fleet-takes-hundreds-of-rounds.md) | Lowering a great fleet's capacity takes the auction hundreds of rounds. **Fixed in part** |
-| [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding take hundreds of rounds, and can break P10. **Open** |
+| [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding took hundreds of rounds, and broke P10 |
 
 | connectors and the chart | |
 |---|---|

@@ -18,3 +18,6 @@ On five real nodes of 64 MiB and on three of 2 GiB, all six `market-` families k
 
 **Tests.** `p10_holds_in_lively_markets_…`, `a_large_graph_gains_about_the_switch_cost_for_each_pair_that_it_undoes`, `a_large_graph_keeps_to_its_switch_cost_from_its_first_job_after_the_upgrade`, and on real nodes
 `graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost`. Neither checker exempts a result of such a graph, and `a_filter_that_ignores_the_switch_cost_is_caught` plants a bug.
+
+Both checkers also fail an S below the definition's if the old pairs that nothing forces out are within 2+ε of the result's bound, as to keep those would have been a result too.
+That is sound and not complete: it misses a lowering where other changes at the full S would have done. `a_switch_cost_that_is_lowered_without_need_is_caught` plants a bug.
