@@ -162,8 +162,7 @@ pub(super) fn checkpoints(method: Method) -> Target {
 }
 
 /// A summary that decodes must encode to the same bytes.
-pub(super) fn summaries() -> Target {
-    let methods = [Method::Auction, Method::Filter, Method::Exact, Method::Betweenness];
+pub(super) fn summaries(methods: [Method; 2]) -> Target {
     let samples = methods.into_iter().flat_map(|it| record(it).1).map(|job| job.summary);
     Target::new(samples, |input| {
         let exactness = roundhouse_matching::Exactness::decode(input);

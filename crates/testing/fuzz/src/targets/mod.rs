@@ -35,7 +35,8 @@ targets! {
     // From other nodes.
     peers => sockets::peers(),
     messages => messages::all(),
-    summaries => measures::summaries(),
+    summaries => measures::summaries([Method::Auction, Method::Betweenness]),
+    steady_summaries => measures::summaries([Method::Filter, Method::Exact]),
     matching_letters => measures::messages(Method::Auction),
     filter_letters => measures::messages(Method::Filter),
     lagging_filter_letters => measures::messages(Method::LaggingFilter),
