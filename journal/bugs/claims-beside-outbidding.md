@@ -33,4 +33,4 @@ Earlier attempts failed. A wide pass although a claim is owed left the longest j
 **What remains.** A wide pass and its retreat still take 30 to 100 exchanges, and `claims_beside_bids_that_outbid_half_of_all_pairs_take_under_thirty_rounds` is expected to fail.
 The filter still stands aside if P4 is unmet after 24 passes and turns without progress at an S of 0. No input is known that gets there.
 
-**Tests.** `filter_behind.rs`. Before the fix its first test broke P10 on three of five grids, and its third stood aside after 4,014 exchanges.
+**Tests.** `filter_behind.rs`. Before the fix its first test broke P10 on three of five grids, and its third stood aside after 4,014 exchanges. On real nodes the first case held in ten of ten runs, with 67 rounds at most.
