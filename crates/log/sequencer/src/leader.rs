@@ -9,7 +9,9 @@ use std::time::Duration;
 use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Limits};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{Bulletin, FromLeader, GetPlacement, Heartbeats, HoldLog, Holders, MayStop, PlacementNews};
+use roundhouse_protocol::{
+    Bulletin, FromLeader, GetPlacement, Heartbeats, HoldLog, Holders, MayStop, Placement, PlacementNews,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::closes::heed_order;
@@ -171,8 +173,14 @@ async fn do_chores(log_node: Arc<LogNode>) {
                 Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_) | Command::EndFarewell(_)
             );
             let drops_files = may_be_one_of_many || matches!(command, Command::StabilizeEach(_));
+            let before = drops_files.then(|| log_node.read(|it| it.placement().clone()));
+            if !has_dropped_files {
+                hold_news(&log_node, before.clone());
+            }
             if carry_out(&log_node, command).await && drops_files {
                 has_dropped_files = true;
+                // This entry has proved all before it.
+                hold_news(&log_node, before);
                 if may_be_one_of_many {
                     continue;
                 }
@@ -180,13 +188,20 @@ async fn do_chores(log_node: Arc<LogNode>) {
         }
         // A node that restarts without a leader serves stale reads from the entries that a later one proves committed.
         // Without this tick it could miss the last `Stabilize`, and name a checkpoint that the workers have deleted.
+        // So they hear of that entry only once the tick is committed.
         if std::mem::take(&mut has_dropped_files) {
             carry_out(&log_node, Command::Tick).await;
         }
+        hold_news(&log_node, None);
         let is_new = log_node.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
         // A tenure begins with the first look at it, so that should come at once.
         let _ = timeout(if is_new { FIRST_LOOK_PAUSE } else { LOOK_PAUSE }, status.changed()).await;
     }
+}
+
+/// Has heartbeats answered with the placement that is `proved`, or again with the newest.
+fn hold_news(log_node: &LogNode, proved: Option<Arc<Placement>>) {
+    let _or_it_answers_none = log_node.lead(|_, tenure| tenure.roll.proved_placement = proved);
 }
 
 /// Commits `command`, and says whether it could.

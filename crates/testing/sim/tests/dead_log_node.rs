@@ -92,13 +92,14 @@ fn stale_reads_go_on_when_all_power_is_cut_just_after_a_checkpoint() {
     (0..12).for_each(|at| assert!(outlasts_a_cut(1, Duration::from_millis(at * 40), at), "cut {at}"));
 }
 
-/// Expected to fail: see docs/known-issues.md. Only some seeds show it.
+/// Only some seeds would show a failure.
 #[test]
-#[should_panic = "the cells have no files"]
 fn so_do_they_if_the_logs_syncs_are_slow() {
-    for seed in 0..300 {
-        assert!(outlasts_a_cut(300, Duration::from_millis(360), seed), "the cells have no files with seed {seed}");
-    }
+    let fails = crate::cases::side_by_side(0..300, |seed| {
+        (!outlasts_a_cut(300, Duration::from_millis(360), seed)).then_some(seed)
+    });
+    let seeds = Vec::from_iter(fails.into_iter().flatten());
+    assert!(seeds.is_empty(), "the cells have no files with seeds {seeds:?}");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! The latest heartbeat of each member. It is not replicated: a new leader starts with an empty one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
-use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, PlacementNews};
+use roundhouse_protocol::{
+    Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, Placement, PlacementNews,
+};
 
 use super::demand::Demands;
 use super::placement::repacking::Repacking;
@@ -70,6 +73,8 @@ pub struct Roll {
     pub archive_format: Option<FormatVersion>,
     /// The latest batch that a reader of each graph has waited for.
     pub(super) awaited: BTreeMap<LayoutId, Batch>,
+    /// What heartbeats are answered with while the newest placement would have files removed, and no entry proves it committed.
+    pub proved_placement: Option<Arc<Placement>>,
 }
 
 #[derive(Clone, Debug)]
@@ -172,6 +177,7 @@ impl Roll {
             archive_news: None,
             archive_format: None,
             awaited: BTreeMap::new(),
+            proved_placement: None,
         }
     }
 
@@ -198,7 +204,8 @@ impl Roll {
 
     /// Notes the heartbeats of an aggregator's call, and answers it.
     pub fn hear_heartbeat_group(&mut self, cluster_state: &ClusterState, call: Heartbeats, now_ms: u64) -> Bulletin {
-        let news = PlacementNews::of(cluster_state.placement(), call.placement_version);
+        let placement = self.proved_placement.as_ref().unwrap_or(cluster_state.placement());
+        let news = PlacementNews::of(placement, call.placement_version);
         if news.is_some()
             || cluster_state
                 .states
