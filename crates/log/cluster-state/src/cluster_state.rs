@@ -72,7 +72,7 @@ pub struct ClusterState {
     pub(crate) carriers: Carriers,
     #[serde(with = "Since::<16>")]
     pub(crate) rollback_witness: Option<NodeId>,
-    /// Which leader has handed out which tickets.
+    /// Which leader has made which [changes](Self::last_change).
     #[serde(with = "Since::<16>")]
     pub(crate) ticket_lineage: Lineage,
     #[cfg(feature = "planted-bugs")]
@@ -102,6 +102,9 @@ pub struct ClusterState {
     pub(crate) archives: Archives,
     #[serde(with = "Since::<18>")]
     pub(crate) turns: Turns,
+    /// How many entries have closed a batch, purged a graph or changed the members. Those take neither a position nor a ticket.
+    #[serde(with = "Since::<18>")]
+    pub(crate) unticketed_count: u64,
     #[serde(skip)]
     pub(crate) memo: Memo,
 }
@@ -155,6 +158,7 @@ impl ClusterState {
             is_followed: false,
             archive_lost_ms: None,
             forgotten_archives: 0,
+            unticketed_count: 0,
             archives: Archives::default(),
             turns: Turns::default(),
             refused_groups: RefusedGroups::default(),
@@ -256,7 +260,7 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.writers.sweep(entry.stamp.at_ms));
         }
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
-        let (last_ticket, last_version) = (self.tickets.newest, self.placement().version);
+        let (last_change, last_version, last_open) = (self.last_change(), self.placement().version, self.open_batch);
         if self.producers.sweep(self.now_ms) {
             self.tickets.void_all();
         }
@@ -379,8 +383,9 @@ impl ClusterState {
         if self.tickets.newest > ticket_before {
             self.note_change_of_graphs(&entry.command, stamp.mark);
         }
-        if self.tickets.newest > last_ticket && self.has_format_16() {
-            lineage::note(&mut self.ticket_lineage, last_ticket + 1, stamp.mark);
+        self.count_unticketed(&entry.command, last_open);
+        if self.last_change() > last_change && self.has_format_16() {
+            lineage::note(&mut self.ticket_lineage, last_change + 1, stamp.mark);
         }
         match self.memo.totals.get().filter(|_| is_quick) {
             Some(totals) => self.cut_before(totals.first_read, totals.state_bytes),

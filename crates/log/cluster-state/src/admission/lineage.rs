@@ -1,11 +1,12 @@
 //! Which leader has saved which requests, so that a client's [`Bookmark`] can be held against this history.
 
-use roundhouse_model::{FormatVersion, Lineage, NodeId, Order, Position, Timeline};
+use roundhouse_model::{Batch, FormatVersion, Lineage, NodeId, Order, Position, Timeline};
 use roundhouse_protocol::{Bookmark, KeptBookmark};
 
 use crate::{ClusterState, Command};
 
 /// From this format on, a creation, a quota, a drop and an undrop each take a position, as a request does.
+/// Closes, purges and changes of members are counted for the witnesses.
 const CHANGES_TAKE_POSITIONS: FormatVersion = FormatVersion(18);
 
 /// Notes that the leader with `mark` has given out `index`.
@@ -42,14 +43,28 @@ impl ClusterState {
         }
     }
 
+    /// Has the witnesses' bookmarks from now on stand for `command`, if it has ended the batch `last_open`, or is an operator's.
+    pub(crate) fn count_unticketed(&mut self, command: &Command, last_open: Batch) {
+        use Command::{Enrol, Purge, PurgeOnceArchived, Resize, SetQuota};
+        let is_change = matches!(command, Enrol(_) | Resize(_) | Purge(_) | PurgeOnceArchived(_) | SetQuota(..));
+        if (is_change || self.open_batch > last_open) && self.format() >= CHANGES_TAKE_POSITIONS {
+            self.unticketed_count += 1;
+        }
+    }
+
+    /// A number that rises with the tickets, and with [the changes that take none](Self::count_unticketed).
+    pub(crate) fn last_change(&self) -> u64 {
+        self.tickets.newest + self.unticketed_count
+    }
+
     /// Stands for all requests so far.
     pub fn bookmark(&self) -> Bookmark {
         bookmark(&self.lineage, self.recovery_number(), self.position)
     }
 
-    /// Stands for all that has raised the tickets so far, such as creations and drops.
+    /// Stands for all that has raised the tickets so far, such as creations and drops, and for closes, purges and changes of members.
     pub fn ticket_bookmark(&self) -> Bookmark {
-        bookmark(&self.ticket_lineage, self.recovery_number(), self.tickets.newest)
+        bookmark(&self.ticket_lineage, self.recovery_number(), self.last_change())
     }
 
     /// The node that has shown a bookmark which this history [has lost](Self::has_lost), if one has since the last forced recovery.

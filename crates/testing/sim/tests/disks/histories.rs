@@ -498,15 +498,39 @@ fn a_node_that_knows_only_of_a_lost_drop_stops_the_cluster() {
     assert_waits(&mut sim);
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic = "it goes on as if nothing were lost"]
 fn a_node_that_knows_only_of_a_lost_close_stops_the_cluster() {
     let mut sim = Simulation::start(&without_standbys(Cluster { manual_batches: true, ..Cluster::of_size(4) }), 1);
     sim.hold_batch_open();
     sim.save(vec![Update::insert(1, 1)]);
+    assert_loss_is_noticed(sim, |sim| assert!(matches!(sim.ask(NodeId(0), Ask::CloseBatch), Answer::Closed(_))));
+}
+
+#[test]
+fn so_does_one_that_knows_only_of_a_lost_purge() {
+    let mut sim = Simulation::start(&without_standbys(Cluster { manual_batches: true, ..Cluster::of_size(4) }), 1);
+    let receipt = sim.save(vec![Update::insert(1, 1)]);
+    sim.summary_through(receipt.batch);
+    drop_graph(&mut sim, "compat");
+    assert_loss_is_noticed(sim, |sim| {
+        let mut reply = sim.machines.send_plain(NodeId(0), Method::POST, "/v1/graphs/compat/purge", "".into()).unwrap();
+        sim.run_for(5 * SECOND);
+        assert_eq!(reply.poll().flatten().flatten().unwrap().0, 200);
+    });
+}
+
+#[test]
+fn so_does_one_that_knows_only_of_a_lost_change_of_members() {
+    let mut sim = Simulation::start(&without_standbys(Cluster::of_size(4)), 1);
+    publish(&mut sim, 0..2);
+    sim.run_for(30 * SECOND);
+    assert_loss_is_noticed(sim, |sim| sim.make(Change::AddWorker));
+}
+
+/// Has the log run on its disks from before the `change`, until the fourth node returns.
+fn assert_loss_is_noticed(mut sim: Simulation, change: impl FnOnce(&mut Simulation)) {
     let old = sim.machines.snapshot();
-    assert!(matches!(sim.ask(NodeId(0), Ask::CloseBatch), Answer::Closed(_)));
+    change(&mut sim);
     sim.run_for(5 * SECOND);
     stop_all(&mut sim);
     for node in [0, 1, 2].map(NodeId) {
@@ -517,7 +541,7 @@ fn a_node_that_knows_only_of_a_lost_close_stops_the_cluster() {
     sim.machines.start_all();
     sim.run_for(10 * SECOND);
     let (_, status) = crate::members::get(&mut sim, 0, "/v1/status");
-    assert!(status.contains("old copies"), "it goes on as if nothing were lost");
+    assert!(status.contains("old copies"), "it goes on as if nothing were lost: {status}");
 }
 
 #[test]
