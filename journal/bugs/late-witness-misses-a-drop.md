@@ -10,9 +10,9 @@
 
 **Fix.** A witness keeps a second bookmark, of the tickets, which creations, drops, undrops and quotas with a ticket raise. To count those among the requests would have left gaps in the positions of receipts.
 
-**Left.** The loss of nothing but closes, purges or changes of members goes unnoticed by a late witness. No edge or claim is lost with those. No fix has been tried.
-A witness could show the position of its last sighting, but that would also stop a cluster that has lost only ticks. `a_node_that_knows_only_of_a_lost_close_stops_the_cluster` is expected to fail.
+**Closes, purges and changes of members** raise no ticket, so their loss still went unnoticed. From format 18 the state counts them, and the second bookmark's position is the sum of that count and the tickets.
+Neither the witness's file nor its call changes. To show the position of its last sighting would also have stopped a cluster that has lost only ticks, and the file has no tag by which to gain a field.
 
-**Cost.** From format 16, up to four more bytes in an entry, and up to 4 kB in the cluster state.
+**Cost.** From format 16, up to four more bytes in an entry, and up to 4 kB in the cluster state. From format 18, a witness also rewrites its file once a second while batches close without writes.
 
-**Test.** `a_node_that_knows_only_of_a_lost_drop_stops_the_cluster` in `sim`.
+**Tests.** `a_node_that_knows_only_of_a_lost_drop_stops_the_cluster` in `sim`, and the three after it. Those of a close and of members fail without the count. That of a purge passes without it too, for a reason that was not looked into.

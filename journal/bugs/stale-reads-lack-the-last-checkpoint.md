@@ -1,6 +1,6 @@
 # Stale reads failed if the log's last entry had made a checkpoint stable
 
-> Area: the log, disks and recovery. Status: fixed in part.
+> Area: the log, disks and recovery. Status: fixed.
 
 **How it showed.** All nodes restarted but one log node. Summaries could be read, and anything that needs the cells got 503. It had been foreseen, and came up
 in the simulation once checkpoints became frequent.
@@ -10,7 +10,12 @@ checkpoint the workers had deleted.
 
 **Fix.** The leader follows such entries with a tick at once.
 
-**What is left.** A loss of power between the two can still stop stale reads of pairs, until the log has a leader again. A worker mostly pauses for 250 ms before it deletes, so that takes slow syncs.
-With syncs of 300 ms, one cut of 37 showed it, and with 1 or 30 ms none of 62. We infer that the cause is this one. No fix has been tried. The workers would have to hear that the tick is committed before they delete.
+A loss of power between the two could still stop stale reads of pairs, if the tick's sync took longer than a worker's pause of 250 ms. So the leader now answers heartbeats with the placement from before such an entry until a later one is committed.
+Where such entries follow one another, each releases the one before. With syncs of 300 ms, 53 cuts of 300 failed without that, and none with it.
 
-**Test.** `stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away`, on six nodes, and `stale_reads_go_on_when_all_power_is_cut_just_after_a_checkpoint`. `so_do_they_if_the_logs_syncs_are_slow` is expected to fail.
+A worker could instead have asked before it deletes, at one call for each node and checkpoint. That was not built.
+By reading, a placement can still get out early in three ways: the leader changes between the two entries, or a move is announced, or a node fetches the whole placement. All power must then fail within one sync. None was seen.
+
+**Cost.** Any news in a heartbeat's answer can be up to two commits later, and so miss that heartbeat.
+
+**Test.** `stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away`, on six nodes, `stale_reads_go_on_when_all_power_is_cut_just_after_a_checkpoint` and `so_do_they_if_the_logs_syncs_are_slow`.
