@@ -68,6 +68,21 @@ The step cannot be left out, as it may be a correction, after which the contract
 
 Nodes that all start during a jump have even less to go by. Their disks, calendars and uptimes are the same as after a power cut of that length, when the offer must end.
 
+### Making the step up slowly
+
+That was built (0591d33a, on the branch `logs-attempts`). The leader tells the voters whether any deadline runs. If so, a calendar takes a step that has outlasted its hold, or undoes a setback, at 1 s in 32.
+
+| case | result |
+|---|---|
+| an offer of 55 s, and a jump of 40 s that lasts | it lasts 54.6 s, so that test passes |
+| an offer of 15 s, and a setback of 25 s that is undone a second later | it lasts 14.6 s |
+| the same if that is undone at once | it still ends early, presumably as the voters are told only every 450 ms |
+| all log nodes start during a jump | it still ends early |
+| clocks that were 40 s slow are mended while an offer runs | batch time is 39.7 s late after 45 s, 31.7 s after 5 min and 3.6 s after 20 min. The contract allows 40 s for it |
+
+The last row is why it lost. Fixed deadlines are late for 32 times the step, so a month for a day, and a pair can be booked after its deadline all that time. That swaps one wrong answer for another, and for one that a true correction brings about.
+To count durations on a second clock was not built. It would make `until_ms` untrue, as above, and could not help nodes that start during a jump.
+
 Both `an_offer_keeps_its_duration_when_…` are expected to fail.
 
 ## Why a time that is ahead cannot stand still at once

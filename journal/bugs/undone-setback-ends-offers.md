@@ -13,5 +13,6 @@
 **Left.** A setback that outlasts its hold, or that is smaller than the pause between two entries of an idle log, is taken for the truth. Its undoing then shortens durations, like any step forward.
 To carry the lost time on instead would make fixed deadlines late for as long as any offer runs.
 No rule avoids both. Clocks that were a minute ahead, are mended, and jump again show the same readings as clocks that are set back and mended. In the first case the time must come back to the clocks, and in the second it must then follow their step, [which shortens every running offer](../clock-steps.md#why-a-jump-that-is-followed-ends-offers-early).
+[To make the step up slowly](../clock-steps.md#making-the-step-up-slowly) was tried. An offer of 15 s then lasted 14.6 s, but a true correction of 40 s took over 20 min.
 
 **Test.** `a_setback_of_all_calendars_that_is_undone_within_its_hold_ends_no_offer_that_was_made_meanwhile`. The same `…_after_its_hold_…` is expected to fail.

@@ -30,8 +30,8 @@ pub struct KeptBookmark {
     pub bookmark: Bookmark,
     /// Whether the log had only one voter.
     pub is_alone: bool,
-    /// One for what is no request: creations, drops, undrops and quotas, which raise the tickets, and from format 18 closes,
-    /// purges and changes of members.
+    /// One for what is no request: creations, drops, undrops and quotas, which raise the tickets, and from format 18 manual
+    /// closes, purges and changes of members.
     pub of_tickets: Bookmark,
 }
 

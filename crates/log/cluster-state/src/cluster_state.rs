@@ -102,7 +102,7 @@ pub struct ClusterState {
     pub(crate) archives: Archives,
     #[serde(with = "Since::<18>")]
     pub(crate) turns: Turns,
-    /// How many entries have closed a batch, purged a graph or changed the members. Those take neither a position nor a ticket.
+    /// How many entries have closed a manual batch, purged a graph or changed the members. Those take neither a position nor a ticket.
     #[serde(with = "Since::<18>")]
     pub(crate) unticketed_count: u64,
     #[serde(skip)]

@@ -6,7 +6,7 @@ use roundhouse_protocol::{Bookmark, KeptBookmark};
 use crate::{ClusterState, Command};
 
 /// From this format on, a creation, a quota, a drop and an undrop each take a position, as a request does.
-/// Closes, purges and changes of members are counted for the witnesses.
+/// Manual closes, purges and changes of members are counted for the witnesses.
 const CHANGES_TAKE_POSITIONS: FormatVersion = FormatVersion(18);
 
 /// Notes that the leader with `mark` has given out `index`.
@@ -43,11 +43,11 @@ impl ClusterState {
         }
     }
 
-    /// Has the witnesses' bookmarks from now on stand for `command`, if it has ended the batch `last_open`, or is an operator's.
+    /// Has the witnesses' bookmarks from now on stand for `command`, if it has ended the manual batch `last_open`, or is an operator's.
     pub(crate) fn count_unticketed(&mut self, command: &Command, last_open: Batch) {
         use Command::{Enrol, Purge, PurgeOnceArchived, Resize, SetQuota};
         let is_change = matches!(command, Enrol(_) | Resize(_) | Purge(_) | PurgeOnceArchived(_) | SetQuota(..));
-        if (is_change || self.open_batch > last_open) && self.format() >= CHANGES_TAKE_POSITIONS {
+        if (is_change || (self.is_manual && self.open_batch > last_open)) && self.format() >= CHANGES_TAKE_POSITIONS {
             self.unticketed_count += 1;
         }
     }
@@ -62,7 +62,7 @@ impl ClusterState {
         bookmark(&self.lineage, self.recovery_number(), self.position)
     }
 
-    /// Stands for all that has raised the tickets so far, such as creations and drops, and for closes, purges and changes of members.
+    /// Stands for all that has raised the tickets so far, such as creations and drops, and for manual closes, purges and changes of members.
     pub fn ticket_bookmark(&self) -> Bookmark {
         bookmark(&self.ticket_lineage, self.recovery_number(), self.last_change())
     }

@@ -540,6 +540,21 @@ fn so_does_one_that_knows_only_of_a_lost_change_of_members() {
     assert_loss_is_noticed(sim, |sim| sim.make(Change::AddWorker));
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic = "it goes on as if nothing were lost"]
+fn so_does_one_that_knows_only_of_a_lost_batch_that_closed_by_itself() {
+    let mut sim = Simulation::start(&without_standbys(Cluster::of_size(4)), 1);
+    sim.save(vec![Update::insert(12, 40)]);
+    let offer = sim.draft(vec![Update::claim(12, 40, 7).lasting(10_000)]);
+    assert!(matches!(sim.ask(NodeId(0), offer), Answer::Judged(_, outcome) if outcome.granted));
+    sim.run_for(5 * SECOND);
+    assert_loss_is_noticed(sim, |sim| {
+        sim.run_for(10 * SECOND);
+        assert_eq!(sim.summary_through(0).claimed, 0);
+    });
+}
+
 /// Has the log run on its disks from before the `change`, until the fourth node returns.
 fn assert_loss_is_noticed(mut sim: Simulation, change: impl FnOnce(&mut Simulation)) {
     let old = sim.machines.snapshot();
