@@ -405,6 +405,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [large-roads-are-ranked-half-as-often](large-roads-are-ranked-half-as-often.md) | A large road network was ranked half as often as by 0.3.0 |
 | [long-what-if-loses-its-names](long-what-if-loses-its-names.md) | A long what-if on text ids ended in 410 |
 | [small-demand-ignores-the-memory](small-demand-ignores-the-memory.md) | Demand took minutes on nodes with many times the promised memory |
+| [hung-computing-keeps-betweenness](hung-computing-keeps-betweenness.md) | Betweenness has no result while a worker's computing hangs and its heartbeats go on. **Open** |
 
 | the gateway and keys | |
 |---|---|
@@ -510,7 +511,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [innocent-graph-waits-for-room](innocent-graph-waits-for-room.md) | After a forced recovery, a graph that had not grown waited for room |
 | [interrupted-recovery-forgets-a-graph](interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
 | [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late. **Fixed in part** |
-| [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost |
+| [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost. **Fixed in part** |
 | [late-workers-lose-a-graph](late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [later-writers-push-adopted-records-out](later-writers-push-adopted-records-out.md) | Writers after a forced recovery made it forget a request, and the tickets did not say so |
 | [layout-numbers-run-out](layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
@@ -562,7 +563,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [request-replayed-on-a-checkpoint-that-has-it](request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
 | [resends-answered-too-late-for-ever](resends-answered-too-late-for-ever.md) | Requests for old messages swamped a slow node for good |
 | [retired-nodes-found-a-second-log](retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
-| [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned |
+| [returned-checkpoint-is-ignored](returned-checkpoint-is-ignored.md) | A stranded graph stayed dead although its checkpoint had returned. **Fixed in part** |
 | [running-voter-meets-the-other-side](running-voter-meets-the-other-side.md) | A voter that was only cut off brought its log into a run on old copies |
 | [salvage-joins-two-histories](salvage-joins-two-histories.md) | A salvage put one history's log on another's checkpoint |
 | [salvage-misses-losses](salvage-misses-losses.md) | A salvage lacked acknowledged updates, and did not say so |
@@ -577,7 +578,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
-| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable. **Fixed in part** |
+| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [status-names-no-silent-voter](status-names-no-silent-voter.md) | The status did not say why two of three log nodes elected no leader |
@@ -622,7 +623,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [old-process-and-an-emptied-disk](old-process-and-an-emptied-disk.md) | With four voters, one emptied disk lets a node's old process back in. **Open** |
 | [removed-twice-loses-all](removed-twice-loses-all.md) | A lone node whose folder was removed twice stopped, and so lost everything |
 | [betweenness-scratch-is-not-charged](betweenness-scratch-is-not-charged.md) | The files of a job of betweenness are not counted when its graph moves or grows. **Open** |
-| [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fits on no two nodes keeps its space until the disks get more. **Open** |
+| [checkpoint-that-never-fits](checkpoint-that-never-fits.md) | A pending checkpoint that fitted on no two nodes kept its space for good; it still does under manual batches. **Open** |
 | [move-beside-a-pending-checkpoint](move-beside-a-pending-checkpoint.md) | A move that began beside a pending checkpoint filled short disks |
 | [passing-507-after-a-checkpoint](passing-507-after-a-checkpoint.md) | Inserts got 507 while the nodes had yet to drop the last checkpoint |
 | [pending-checkpoint-holds-the-disks](pending-checkpoint-holds-the-disks.md) | A checkpoint that fitted only twice never became stable, and left the cells no space |
@@ -636,9 +637,11 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [export-of-another-history-is-removed](export-of-another-history-is-removed.md) | A worker removed a saved export of another history |
 | [four-voters-fear-two-disks](four-voters-fear-two-disks.md) | Four voters that had been six could not restart without one |
 | [capacities-fill-the-disks](capacities-fill-the-disks.md) | Inserts left no space for the pairs that a large capacity adds, so the cells failed amid the deletes |
-| [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues pile cells onto disks that have space for one each. **Open** |
+| [handover-fills-short-disks](handover-fills-short-disks.md) | Handovers and rescues piled cells onto short disks for good; results can still stop until the last node is upgraded. **Open** |
 | [passing-507-in-a-manual-batch](passing-507-in-a-manual-batch.md) | The charge for unsaved updates gave 507 where only a close could bring a checkpoint; it still can within one batch. **Open** |
 | [old-upgrade-withdraws-results](old-upgrade-withdraws-results.md) | After an upgrade from 0.3.0 or earlier, old results answer 410, and so do plain reads under an open manual batch. **Open** |
+| [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
+| [deletes-take-the-cells-space](deletes-take-the-cells-space.md) | On full disks of 17 MB with one node lost, a burst of deletes stopped results. **Open** |
 
 | moves, growth and room | |
 |---|---|

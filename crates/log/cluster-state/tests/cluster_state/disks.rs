@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use roundhouse_cluster_state::leader::{Hindrance, Pace, Survey, Turn};
 use roundhouse_cluster_state::{Answer, Closing, Command, Membership, Move, Task};
-use roundhouse_model::{Batch, CellId, Grid, NodeId};
+use roundhouse_model::{Batch, CellId, FormatVersion, Grid, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{FileSizes, Finished, Request};
@@ -238,9 +238,7 @@ fn runners(crew: &Crew) -> Vec<Vec<NodeId>> {
     crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.clone()
 }
 
-/// See journal/bugs/handover-fills-short-disks.md.
 #[test]
-#[should_panic = "cells are piled up"]
 fn a_node_whose_cells_fail_for_space_loses_a_spare_one_although_no_other_copy_catches_up() {
     let (mut crew, away) = (small_crew(), NodeId(1));
     crew.down.insert(away);
@@ -370,15 +368,100 @@ fn a_checkpoint_waits_for_the_archive_although_a_write_lacks_disk_space() {
     assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].pending, None);
 }
 
+/// A crew whose pending checkpoint no node gets, with so much free on each disk.
+fn crew_without_its_checkpoint(free_mib: u64, format: u8) -> (Crew, Batch) {
+    let mut crew = small_crew();
+    crew.bench.commit(Command::Upgrade(FormatVersion(format)));
+    crew.slow_keepers.extend([0, 1, 2].map(NodeId));
+    crew.free_bytes.values_mut().for_each(|bytes| *bytes = free_mib * MIB);
+    crew.bench.save(delete(MATCHING)).unwrap();
+    let batch = crew.bench.run(false, [40 * MIB, 0]);
+    (crew, batch)
+}
+
+/// Runs for so long while the leader watches the disks. Returns the pending checkpoint, and the last that was given up.
+fn watch(crew: &mut Crew, ms: u64) -> (Option<Batch>, Batch) {
+    for _ in 0..ms / 100 {
+        crew.run_ms(100);
+        crew.roll.review_disks(&crew.bench.cluster_state, crew.bench.now_ms);
+    }
+    let part = &crew.bench.cluster_state.placement().measures[&MATCHING];
+    (part.pending, part.given_up)
+}
+
+#[test]
+fn a_checkpoint_that_fits_nowhere_is_given_up() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
+    assert_eq!(watch(&mut crew, 10_000), (Some(batch), Batch(0)));
+    assert_eq!(watch(&mut crew, 20_000), (None, batch));
+    let is_put_off = |crew: &Crew| crew.roll.disks.heed(Closing::default()).saving.contains(&MATCHING);
+    assert!(is_put_off(&crew));
+    crew.bench.commit(Command::Stabilize(MATCHING, batch));
+    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch < batch);
+    watch(&mut crew, 60_000);
+    assert!(!is_put_off(&crew));
+    crew.slow_keepers.clear();
+    assert!(stabilizes(&mut crew, 3_000));
+}
+
+#[test]
+fn deletes_after_a_checkpoint_was_given_up_leave_the_cells_their_space() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
+    assert_eq!(watch(&mut crew, 30_000), (None, batch));
+    let mut are_taken_with = |temporary_mib: u64| {
+        crew.files = Some(FileSizes { saved_bytes: 90 * MIB, temporary_bytes: temporary_mib * MIB, latent_bytes: 0 });
+        watch(&mut crew, 1_000);
+        let request = Request { update_count: 5_000, ..delete(MATCHING) };
+        crew.roll.disks.obstacle(&crew.bench.cluster_state, (&request, 50_000), crew.bench.now_ms).is_none()
+    };
+    assert_eq!([1, 30].map(&mut are_taken_with), [true, false]);
+}
+
+#[test]
+fn a_checkpoint_that_is_only_slow_is_not_given_up() {
+    let (mut crew, batch) = crew_without_its_checkpoint(1_000, 18);
+    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+}
+
+#[test]
+fn a_checkpoint_is_not_given_up_while_a_cell_has_no_stable_one() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 18);
+    crew.empty_handed.extend([0, 1, 2].map(NodeId));
+    assert_eq!(watch(&mut crew, 120_000), (Some(batch), Batch(0)));
+}
+
+/// See journal/bugs/handover-fills-short-disks.md.
+#[test]
+#[should_panic = "it was pending until the upgrade ended"]
+fn a_checkpoint_that_fits_nowhere_is_given_up_during_an_upgrade_too() {
+    let (mut crew, batch) = crew_without_its_checkpoint(36, 17);
+    let (pending, _) = watch(&mut crew, 120_000);
+    crew.bench.commit(Command::Upgrade(FormatVersion(18)));
+    assert_eq!(watch(&mut crew, 30_000), (None, batch));
+    assert_eq!(pending, None, "it was pending until the upgrade ended");
+}
+
 /// See journal/bugs/checkpoint-that-never-fits.md.
 #[test]
 #[should_panic = "it is still pending"]
-fn a_checkpoint_that_fits_nowhere_is_given_up() {
+fn a_checkpoint_that_fits_nowhere_is_given_up_under_manual_batches_too() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    bench.commit(Command::Upgrade(FormatVersion(18)));
+    bench.save(delete(MATCHING)).unwrap();
+    let batch = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Checkpoint(MATCHING));
+    let pending = |bench: &Bench| bench.cluster_state.placement().measures[&MATCHING].pending;
+    assert_eq!(pending(&bench), Some(batch));
+    bench.commit(Command::GiveUpCheckpoint(MATCHING, batch));
+    assert_eq!(pending(&bench), None, "it is still pending");
+}
+
+#[test]
+fn a_stable_checkpoint_is_not_given_up_by_a_late_entry() {
     let mut crew = small_crew();
-    crew.slow_keepers.extend([0, 1, 2].map(NodeId));
-    crew.free_bytes.values_mut().for_each(|bytes| *bytes = 36 * MIB);
-    crew.bench.save(delete(MATCHING)).unwrap();
-    crew.bench.run(false, [40 * MIB, 0]);
-    crew.run_ms(120_000);
-    assert!(crew.bench.cluster_state.placement().measures[&MATCHING].pending.is_none(), "it is still pending");
+    crew.bench.commit(Command::Upgrade(FormatVersion(18)));
+    assert!(stabilizes(&mut crew, 3_000));
+    let stable = crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch;
+    crew.bench.commit(Command::GiveUpCheckpoint(MATCHING, stable));
+    assert_eq!(watch(&mut crew, 100), (None, Batch(0)));
 }
