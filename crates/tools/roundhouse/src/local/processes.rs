@@ -52,7 +52,10 @@ fn node_run_by(pid: u32, config: &Path) -> Option<NodeId> {
     let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
     let words: Vec<&str> = line.split('\0').collect();
     let value = |flag| words.windows(2).find(|pair| pair[0] == flag).map(|pair| pair[1]);
-    let is_ours = words.get(1) == Some(&"node") && Path::new(value("--config")?) == config;
+    // Its folder may have been moved, and a link left in its place.
+    let is_config =
+        |named: &Path| named == config || (named.is_absolute() && named.canonicalize().is_ok_and(|it| it == config));
+    let is_ours = words.get(1) == Some(&"node") && is_config(Path::new(value("--config")?));
     value("--id").filter(|_| is_ours)?.parse().ok().map(NodeId)
 }
 

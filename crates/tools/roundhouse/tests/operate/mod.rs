@@ -159,6 +159,19 @@ fn down_finds_the_nodes_of_a_folder_that_has_been_moved_or_was_behind_a_link() {
 }
 
 #[test]
+fn down_finds_the_nodes_of_a_folder_that_has_been_moved_and_linked_back() {
+    let (dir, other) = (Dir::new(), Dir::new());
+    let (old, new) = (dir.0.path(), other.0.path().join("moved"));
+    let nodes = dir.up("--nodes 1");
+    fs::rename(old, &new).unwrap();
+    std::os::unix::fs::symlink(&new, old).unwrap();
+    dir.run("down");
+    fs::remove_file(old).unwrap();
+    fs::rename(&new, old).unwrap();
+    assert!(!is_running(&nodes[0]));
+}
+
+#[test]
 fn clusters_that_start_at_once_share_no_address() {
     let dirs = [(); 4].map(|()| Dir::new());
     let clusters = std::thread::scope(|scope| {
