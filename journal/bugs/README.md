@@ -355,6 +355,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
 | [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches |
 | [standby-raises-the-format-under-an-old-follower](standby-raises-the-format-under-an-old-follower.md) | the follower was shut out, the status had no warning, and the archive got a gap. |
+| [down-misses-a-linked-folder](down-misses-a-linked-folder.md) | it said "stopped 0 nodes" and ended with 0. |
 
 | betweenness, and graphs that fail | |
 |---|---|
