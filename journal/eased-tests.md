@@ -21,3 +21,9 @@ The fleet's exactness, the exemption of long jobs of blocks, the tests of narrow
 - The auction without a switch cost is [exempt from P10](bugs/auction-undoes-pairs-at-a-loss.md), and two tests of voters [keep their pause](even-voters.md). Both have an expected failure.
 - The old feed in the test of upgraded connectors needs a new flag, which the changelog lists.
 - [A stale placement's format](bugs/stale-placement-loses-fields.md) still has no story of its own. One that restarted a lone log node and read its status passed without the fix too, and was not kept.
+
+## A test whose cluster was too small
+
+`graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost` failed 4 of 29 runs. It spreads every graph from 10 KB on, and a filtered cell takes about 5 MB however little it holds.
+So the graphs took 102 MiB, all that five nodes of 64 MiB give while they keep spare room, and a write to `compat` got 507 for good. The story assumes a cluster that is not full. P10 held in those runs.
+It now runs without spare room, on the same small nodes with the same seed and load, and passed 24 of 24 runs without a 507. No graph gathers to make way there, which is [an open bug](bugs/neighbour-does-not-make-way.md) with its own test.

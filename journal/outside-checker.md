@@ -698,3 +698,16 @@ Commit 51c8e1e4 has the last such list, and 2dc19942 the judge's rules in prose.
 | D | P9 | L | P16 |
 | E, F, T | the contract's sections on them | M, N, O | P17 |
 | G | P7, P13 | Q, U | P18, P15 |
+
+## What the campaign does not check
+
+| of | not checked |
+|---|---|
+| Promises | P18; P17, except subscriptions to a whole graph; which results must be exact by P11; P12's times, overload and failing jobs; spare room and quotas; the archive, the quarantine and undoing a drop; old releases' folders; limited and revoked tokens |
+| HTTP | `rounds`, explanations, bookmarks, unknown parameters, decimals' rounding, margins, what-ifs, other measures, and what happens at a gateway's caps |
+| Faults | clocks that jump, torn writes, a missing sync of a folder, two disks lost at once, and faults during an operator's command |
+| Scale | over 36 nodes or 3 million edges, five log nodes, and a peak of memory that `VmHWM` misses |
+| Speed | healing in under 90 s, and nearness to the best beyond P4. `roundhouse bench` measures these |
+| Exact answers | the optimum of every batch of a long run, most scores of over 12,000 vertices, and the probability of `error_bound` |
+| Named graphs | their subscriptions, Arrow and backups, over a few hundred claims at a time, and deadlines on text ids |
+| Operating | `warnings`, bounded disk use, TLS between nodes, S3, and the units and alerts |

@@ -30,6 +30,12 @@
 //! # std::io::Result::Ok(())
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+//!
+//! Every measure must keep three things true for that:
+//!
+//! - In a given layout, each update goes to the same cells as in 0.1.0, and each vertex has the same row and column.
+//! - A cell can send messages to its whole row and column.
+//! - An import fits in the memory that 0.1.0 took for the same edges.
 
 mod edge_map;
 mod judge;

@@ -76,10 +76,12 @@ fn exact_results_and_ranked_freight_keep_their_promises() {
     assert!(report.figure("consecutive results") > 0 && report.figure("exact results") > 0, "{report}");
 }
 
+/// So many tiny graphs on several cells each would fill the cluster in some runs if it kept spare room.
 #[test]
 fn graphs_that_are_too_large_to_be_solved_whole_keep_to_their_switch_cost() {
     let report = check(
-        "calm --nodes 5 --seconds 8 --seed 3 --depots 0 --loads 6000 --spread-from 10000 --rides --switch-cost 40",
+        "calm --nodes 5 --seconds 8 --seed 3 --depots 0 --loads 6000 --spread-from 10000 --rides --switch-cost 40 \
+         -- --spare-room off",
     );
     assert!(report.figure("switches") > 0, "{report}");
 }
