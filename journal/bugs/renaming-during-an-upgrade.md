@@ -12,4 +12,4 @@
 
 **Left.** That claim, and a leader that still runs 0.2.0. Both end when format 15 is no longer run.
 
-**Test.** `a_dropped_graph_takes_a_new_name_only_after_the_last_upgrade` in `sim`.
+**Test.** None any more. It ran a cluster in format 15, which no program does now.
