@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import json
 import re
 import subprocess
 from functools import partial
@@ -465,3 +466,30 @@ def test_a_name_that_only_looks_like_one_of_an_earlier_write_is_refused(client: 
     client.insert("g", [("steel", "Fr\u00e8t")], create="matching")
     with pytest.raises(ValueError, match="verbatim_ids"):
         client.insert("g", [("grain", twin)])
+
+
+def test_demand_is_checked_for_names_that_look_alike(client: Client) -> None:
+    client.create_graph("g", "betweenness", demand=True, ids="text")
+    demand = [("Berlin", "Hamburg", 1), ("berlin", "Bremen", 2)]
+    with pytest.raises(ValueError, match="looks like"):
+        client.set_demand("g", demand)
+    assert client.betweenness(graph="g", after=client.set_demand("g", demand, verbatim_ids=True)).unserved == 3
+
+
+def test_a_table_of_demand_deletes_no_roads(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    client.create_graph("g", "betweenness", demand=True)
+    client.insert("g", [(1, 2, 5), (2, 3, 5)])
+    (tmp_path / "trips.csv").write_text("origin,destination,demand\n1,2,600\n")
+    words = ("load", tmp_path / "trips.csv", "--graph", "g", "--delete", "--wait")
+    assert b"--delete removes roads" in cluster.run(*words, fails=True).stderr
+    cluster.run(*words, "--ignore", 3)
+    assert client.result("g")["edges"] == 1
+
+
+def test_a_refused_claim_says_that_its_owner_holds_the_pair(cluster: Cluster, client: Client) -> None:
+    client.insert("compat", [(1, 40)])
+    assert client.claim(1, 40, 7)
+    outcomes = [client.claim(1, 40, owner, if_unclaimed=True) for owner in (7, 8)]
+    assert [(it.granted, it.held) for it in outcomes] == [(False, True), (False, False)]
+    refusal = cluster.run("claim", 1, 40, "--owner", 7, "--if-unclaimed", "--json", fails=True)
+    assert json.loads(refusal.stdout)["held"] and b"itself holds" in refusal.stderr

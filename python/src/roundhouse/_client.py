@@ -423,11 +423,11 @@ class Client:
         outcome, may_be_repeat = self._producer.claim(claim)
         self._seen.note(graph, outcome.batch)
         # A repeat gets the first answer, and the pair may be another's by now.
-        if outcome and may_be_repeat:
+        if (outcome or outcome.held) and may_be_repeat:
             with _unless_dropped():
                 batch, is_held = self._look_up(claim, {})
                 if not is_held:
-                    return replace(outcome, batch=batch, granted=False, reason="not_held")
+                    return replace(outcome, batch=batch, granted=False, reason="not_held", held=False)
         return outcome
 
     def claim_many(

@@ -130,11 +130,13 @@ Reason: TypeAlias = Literal["no_edge", "left_taken", "right_full", "contended", 
 
 @dataclass(frozen=True)
 class ClaimOutcome(_Answer):
-    """Whether an owner holds a pair in the result of `batch`, and why not. It is true only if it is granted."""
+    """Whether a claim is granted in the result of `batch`, and why not. It is true only if it is granted."""
 
     batch: int
     granted: bool
     reason: Reason | None = None
+    held: bool = False
+    """Whether the owner holds the pair although this claim is refused."""
 
     def __bool__(self) -> bool:
         return self.granted

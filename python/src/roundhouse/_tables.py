@@ -258,7 +258,7 @@ def read_demand(
     columns = {name: it for name, it in columns.items() if name == amount or it is not columns.get(amount)}
     rows = read_edges("insert", columns, src, dst, amount, repeats, ignore, may_have_totals=may_have_totals)
     weights = replace(rows.weights, label=None, fractions=None)
-    return replace(rows, op="demand", weights=weights, doubt=None, ignored_ways=())
+    return replace(rows, op="demand", weights=weights, doubt=None, ignored_ways=(), may_have_twins=may_have_totals)
 
 
 def _is_view(edges: Any) -> bool:
@@ -331,7 +331,7 @@ def edge_updates(
     if rows.with_zeros and _counts_zeros(rows, definition()):
         rows = rows.with_zeros
     table = rows.table(definition)
-    if rows.op == "insert" and not may_have_twins and table["src"].type == pa.string():
+    if rows.op in ("insert", "demand") and not may_have_twins and table["src"].type == pa.string():
         ensure_no_twins(table, has_sides=definition().measure == "matching")
     are_amounts = pc.equal(table["op"], "demand") if rows.op is None and "op" in table.column_names else False
     if (weights := rows.weights.for_graph(definition, rows.op == "insert", are_amounts)) is not None:

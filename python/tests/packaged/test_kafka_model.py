@@ -316,6 +316,21 @@ def write_to(broker: ModelBroker, partition: int, key: object, value: object) ->
     assert producer.flush(PATIENCE_S) == 0
 
 
+@pytest.mark.parametrize("key", ["{},40", "7:{},40", "{},40:7", "7:{}"])
+def test_a_graphs_name_may_be_a_number_that_keys_have_too(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, key: str
+) -> None:
+    (client := cluster.client()).create_graph("7", weighted=True)
+    broker.create("offers", 2)
+    producer = Producer(broker.settings)
+    for src in range(5, 19):
+        producer.produce("offers", json.dumps({"src": src, "dst": 40, "weight": 5}), key.format(src), partition=src % 2)
+    assert producer.flush(PATIENCE_S) == 0
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--graph", "7")
+    eventually("the records", lambda: client.matching(graph="7").edges == 14 or not connector.is_running)
+    assert connector.is_running
+
+
 @pytest.mark.parametrize("is_debezium", [True, False])
 def test_nothing_is_saved_of_several_partitions_with_a_serial_key(
     cluster: Cluster, broker: ModelBroker, connect: Connect, is_debezium: bool

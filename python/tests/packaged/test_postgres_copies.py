@@ -267,3 +267,65 @@ def test_weights_that_changed_while_it_was_away_from_its_published_parent_are_co
         postgres.sql(statement)
     connect(cluster, *flags)
     await_weights(client, postgres)
+
+
+PARTITIONED = f"""{WEIGHTED} PARTITION BY RANGE (src);
+    CREATE TABLE low PARTITION OF edges FOR VALUES FROM (0) TO (100);
+    CREATE TABLE high PARTITION OF edges FOR VALUES FROM (100) TO (200)"""
+COPIES = pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/upkeep-starts-a-copy.md")
+
+
+@pytest.mark.parametrize(
+    "upkeep",
+    [
+        "DROP TABLE high",
+        "VACUUM FULL edges",
+        "VACUUM FREEZE edges; VACUUM FULL low; DROP TABLE high",
+        pytest.param("ALTER TABLE edges ADD id uuid DEFAULT gen_random_uuid()", marks=COPIES),
+    ],
+)
+def test_the_upkeep_of_partitions_applies_no_row_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, upkeep: str
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{PARTITIONED}; INSERT INTO edges VALUES (1, 1, 5)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    await_weights(client, postgres)
+    client.delete("berlin", [(1, 1)])
+    for statement in [*upkeep.split(";"), "INSERT INTO edges VALUES (2, 2, 6)"]:
+        postgres.sql(statement)
+    eventually("the new row", lambda: client.edges("left", 2, graph="berlin").degree)
+    if "copied again" in connector.output or client.edges("left", 1, graph="berlin").degree:
+        raise LookupError(connector.output)
+
+
+UNLOGGED = "ALTER TABLE low SET UNLOGGED; UPDATE low SET weight = 9 WHERE src = 1; ALTER TABLE low SET LOGGED"
+AWAY = "ALTER TABLE edges DETACH PARTITION low; UPDATE low SET weight = 9 WHERE src = 1"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        f"{UNLOGGED}; VACUUM FREEZE low; VACUUM FULL edges; DROP TABLE high",
+        f"{AWAY}; ALTER TABLE edges ATTACH PARTITION low DEFAULT; VACUUM FULL edges; DROP TABLE high",
+        f"{AWAY}; CREATE TABLE middle PARTITION OF edges DEFAULT PARTITION BY RANGE (src); "
+        "ALTER TABLE middle ATTACH PARTITION low DEFAULT",
+        "CREATE TABLE fresh (LIKE low INCLUDING ALL);\nINSERT INTO fresh SELECT src, dst, 9 FROM low;\n"
+        "DROP TABLE low;\nALTER TABLE edges ATTACH PARTITION fresh DEFAULT",
+    ],
+)
+def test_no_upkeep_hides_a_weight_that_was_not_replicated(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, change: str
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{PARTITIONED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    await_weights(client, postgres)
+    stop(connector, postgres)
+    # Those that a line break parts are one transaction.
+    for statement in change.split("; "):
+        postgres.sql(statement)
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)

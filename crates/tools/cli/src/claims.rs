@@ -122,7 +122,7 @@ impl MakeClaim {
         let terms = ClaimTerms { ttl_ms: self.ttl_ms, renew: self.renew, if_unclaimed: self.if_unclaimed };
         let outcome = producer.book_with(graph, Claim { left: left.clone(), right: right.clone(), owner }, terms).await;
         let outcome = Settle::answer(&producer, "the pair", outcome)?;
-        let ClaimOutcome { batch, granted, reason } = outcome;
+        let ClaimOutcome { batch, granted, reason, held } = outcome;
         let printed = match (json, granted) {
             (true, _) => write_json(out, &outcome),
             (false, true) => writeln!(out, "Batch {batch}: owner {owner} holds left {left} with right {right}."),
@@ -130,7 +130,8 @@ impl MakeClaim {
         };
         let printed = printed.and_then(|()| out.flush());
         // The refusal comes first: a reader that has gone must not make its exit code 0.
-        reason.map_or_else(|| Ok(printed?), |reason| bail!("the claim is refused at batch {batch}: {reason}"))
+        let own = if held { format!(". Owner {owner} itself holds this pair") } else { String::new() };
+        reason.map_or_else(|| Ok(printed?), |reason| bail!("the claim is refused at batch {batch}: {reason}{own}"))
     }
 }
 

@@ -99,11 +99,14 @@ struct Asking<T> {
 pub struct ClaimOutcome {
     /// The published batch that this is true of.
     pub batch: Batch,
-    /// Whether the owner holds the pair.
+    /// Whether the claim is granted, so that the owner holds the pair.
     pub granted: bool,
     /// Why not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
+    /// Whether the owner holds the pair although this claim is refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
 }
 
 /// Why a claim was refused.
@@ -155,10 +158,15 @@ impl Producer {
         let (outcome, is_repeat): (ClaimOutcome, _) = self.judge(graph, body).await?;
         self.client.shared.seen.lock().note(graph, outcome.batch);
         // A repeat gets the first answer, and the pair may be another's by now.
-        if is_repeat && outcome.granted {
+        if is_repeat && (outcome.granted || outcome.held) {
             let now = self.client.with_ids().on(graph).left(Id::from(&*claim.left.to_string()), At::Latest).await;
             if let Some(now) = unless_dropped(now)?.filter(|now| !claim.is_held_in(now)) {
-                return Ok(ClaimOutcome { batch: now.batch, granted: false, reason: Some(Reason::NotHeld) });
+                return Ok(ClaimOutcome {
+                    batch: now.batch,
+                    granted: false,
+                    reason: Some(Reason::NotHeld),
+                    held: false,
+                });
             }
         }
         Ok(outcome)

@@ -290,7 +290,7 @@ async fn a_booking_repeats_what_is_unknown_and_tries_anew_what_is_contended() {
     let (script, client) = Script::serve(&[Reply::Status(503), contended, granted, released], unhurried()).await;
     let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
     let outcome = producer.book(Graph::Compat, claim).await.unwrap();
-    assert_eq!(outcome, ClaimOutcome { batch: Batch(42), granted: true, reason: None });
+    assert_eq!(outcome, ClaimOutcome { batch: Batch(42), granted: true, reason: None, held: false });
     producer.send(Graph::Compat, &[claim.release()]).await.unwrap();
 
     assert_eq!(script.seqs(), ["1", "1", "2", "3"]);

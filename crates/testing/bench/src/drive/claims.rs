@@ -192,7 +192,7 @@ impl Dispatchers {
             let list = Vec::from_iter(claims.iter().map(|(claim, _)| claim.listed(terms)));
             let answer = producer.claim_many(self.session.graph, &list).await.context("a list of claims failed")?;
             let (batch, outcomes) = (answer.batch, answer.outcomes.into_iter());
-            outcomes.map(|it| ClaimOutcome { batch, granted: it.granted, reason: it.reason }).collect()
+            outcomes.map(|it| ClaimOutcome { batch, granted: it.granted, reason: it.reason, held: it.held }).collect()
         } else {
             vec![producer.claim_with(self.session.graph, first, terms).await.context("a claim failed")?]
         };

@@ -140,7 +140,8 @@ fn a_pair_wait_lasts_until_a_result_has_one_end_of_the_free_edge_matched() {
 
 /// The true record, in which batch 1 has granted a claim on `pair`, and the results count `claimed`.
 fn with_claim((left, right): Pair, claimed: [u64; 2]) -> Record {
-    let (mut record, outcome) = (true_record(), ClaimOutcome { batch: Batch(1), granted: true, reason: None });
+    let (mut record, outcome) =
+        (true_record(), ClaimOutcome { batch: Batch(1), granted: true, reason: None, held: false });
     let (due, claim) = (Instant::now(), Claim { left, right, owner: 7 });
     record.bookings.push(Booking { due, latency: Duration::ZERO, claim, is_just_published: true, outcome });
     [record.seen[1].matching.claimed, record.seen[2].matching.claimed] = claimed;

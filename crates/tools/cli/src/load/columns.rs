@@ -204,8 +204,8 @@ impl Choice {
             (layout.capacity, layout.owner) = (spare.named(Role::Capacity)?, spare.named(Role::Owner)?);
             (layout.ttl_ms, layout.until_ms) = (spare.named(Role::Ttl)?, spare.named(Role::Until)?);
         }
-        if definition.demand && layout.op.is_none() && !self.delete {
-            spare.ensure_no_demand(&layout)?;
+        if definition.demand && layout.op.is_none() {
+            if self.delete { spare.ensure_no_amounts()? } else { spare.ensure_no_demand(&layout)? }
         }
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.rules())?;
@@ -337,6 +337,19 @@ impl<'a> Spare<'a> {
     fn is_padding(&self, column: usize) -> bool {
         let has_name = matches!(self.table.heading(), Heading::Names(names) if !names[column].is_empty());
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
+    }
+
+    /// Fails if rows that are to be deleted as roads are called demand.
+    fn ensure_no_amounts(&self) -> Result<()> {
+        let heading @ Heading::Names(names) = self.table.heading() else { return Ok(()) };
+        let is_amount = |at: &usize| ["demand", "amount"].iter().any(|word| names[*at].eq_ignore_ascii_case(word));
+        let Some(at) = self.columns.iter().map(|it| it.0).find(is_amount) else { return Ok(()) };
+        bail!(
+            "--delete removes roads, but {} may be what travels. To end demand, load amounts of 0 with --amount. \
+             If the rows are roads, add --ignore {}",
+            heading.name(at),
+            at + 1
+        )
     }
 
     /// Fails unless a flag or the header says that the rows are roads. A table of demand has the same form.

@@ -120,7 +120,8 @@ impl<'a> Key<'a> {
     /// The ways of writing a key that this one rules out.
     fn spelling(&self, graph: &Graph, named: &NamedUpdate) -> u64 {
         let (mut ruled_out, ends) = (self.ruled_out, [named.update.src, named.update.dst]);
-        for ((number, width), habit) in self.runs(graph, named).into_iter().flatten().zip(WIDTHS) {
+        let runs = self.readings(graph, named).into_iter().min_by_key(|runs| runs.len() > WIDTHS.len());
+        for ((number, width), habit) in runs.into_iter().flatten().zip(WIDTHS) {
             let exactly = 1 << (habit.trailing_zeros() + width.min(habit.count_ones()) - 1);
             let is_padded = width > number.checked_ilog10().unwrap_or(0) + 1;
             ruled_out |= habit & !if is_padded { exactly } else { 2 * exactly - 1 };
@@ -150,16 +151,23 @@ impl<'a> Key<'a> {
         Some(numbered.into())
     }
 
-    /// The numbers in it, apart from any in the graph's name.
-    fn numbers(&self, graph: &Graph, update: &NamedUpdate) -> Option<Vec<u64>> {
-        Some(self.runs(graph, update)?.into_iter().map(|(number, _)| number).collect())
+    /// Whether the numbers in it, apart from any in the graph's name, pass a `test`.
+    fn has_numbers(&self, graph: &Graph, update: &NamedUpdate, test: impl Fn(&[u64]) -> bool) -> bool {
+        self.readings(graph, update).iter().any(|runs| test(&Vec::from_iter(runs.iter().map(|run| run.0))))
     }
 
-    /// The same, each with the count of its digits.
-    fn runs(&self, graph: &Graph, update: &NamedUpdate) -> Option<Vec<(u64, u32)>> {
-        let values = self.by_number(update)?.replacen(graph.name(), " ", 1);
-        let runs = values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty());
-        runs.map(|run| Some((run.parse().ok()?, run.len() as u32))).collect()
+    /// Those numbers, each with the count of its digits. If the graph's name is one, it may be any that is written so, or none.
+    fn readings(&self, graph: &Graph, update: &NamedUpdate) -> Vec<Vec<(u64, u32)>> {
+        let (Some(values), name) = (self.by_number(update), graph.name()) else { return Vec::new() };
+        let is_number = name.bytes().all(|byte| byte.is_ascii_digit());
+        let values = values.replacen(name, " ", usize::from(!is_number));
+        let runs = Vec::from_iter(values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()));
+        let without = |left_out: Option<usize>| {
+            let kept = runs.iter().enumerate().filter(|&(place, _)| Some(place) != left_out);
+            kept.map(|(_, run)| Some((run.parse().ok()?, run.len() as u32))).collect()
+        };
+        let places = (0..runs.len()).filter(|&place| runs[place] == name).map(Some);
+        [None].into_iter().chain(places).filter_map(without).collect()
     }
 
     /// A checksum of all but its numbers and the graph's name. A partitioner hashes the bytes, so their order counts too.
@@ -182,8 +190,8 @@ impl<'a> Key<'a> {
 
     /// Whether it names all that `update` sets, so that a later record with this key makes that needless.
     pub fn identifies(&self, known: &mut Keying, graph: &Graph, named: &NamedUpdate, is_one_of_many: bool) -> bool {
-        let (Some(numbers), update) = (self.numbers(graph, named), named.update) else { return false };
-        let has = |ids: &[u64]| numbers.windows(ids.len()).any(|numbers| spell(numbers, ids));
+        let update = named.update;
+        let has = |ids: &[u64]| self.has_numbers(graph, named, |all| all.windows(ids.len()).any(|it| spell(it, ids)));
         let has_graph = !is_one_of_many || self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
         has_graph
             && match update.op {
@@ -194,7 +202,7 @@ impl<'a> Key<'a> {
                     }
                     (is_forward || is_backward) && known.2 & ORDER != ORDER
                 }
-                Op::Capacity => spell(&numbers, &[update.src]),
+                Op::Capacity => self.has_numbers(graph, named, |numbers| spell(numbers, &[update.src])),
                 _ => false,
             }
     }
@@ -251,10 +259,10 @@ impl Keying {
 
     /// What is known after one more update, unless it may be in another partition than one whose order with it matters.
     pub fn after(self, key: Option<&Key>, graph: &Graph, named: &NamedUpdate) -> Option<Self> {
-        let (numbers, frame) = (key.and_then(|key| key.numbers(graph, named)), key.map(|key| key.frame(graph, named)));
-        let update = named.update;
+        let (update, frame) = (named.update, key.map(|key| key.frame(graph, named)));
+        let spells = |ids: &[u64]| key.is_some_and(|key| key.has_numbers(graph, named, |numbers| spell(numbers, ids)));
         // A capacity needs an order only with the other capacities of its vertex.
-        if update.op == Op::Capacity && numbers.as_ref().is_some_and(|numbers| spell(numbers, &[update.src])) {
+        if update.op == Op::Capacity && spells(&[update.src]) {
             return Some(self);
         }
         let spelling = self.2 | key.map_or(0, |key| key.spelling(graph, named));
@@ -265,7 +273,7 @@ impl Keying {
             .chain(&[SIGN, CAPITAL_DIGITS])
             .all(|habit| spelling & habit != *habit);
         let is_alike = is_spelt_alike && self.1.or(frame) == frame;
-        let is = |ids: &[u64]| is_alike && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
+        let is = |ids: &[u64]| is_alike && spells(ids);
         let (Update { op, .. }, [src, dst]) = (update, named.ends());
         let [src, dst] = <[Id; 2]>::from(graph.definition.shape().ordered(src, dst)).map(|id| id.digest_id());
         let is_on_edge = op.is_on_edge();

@@ -135,9 +135,7 @@ impl Suspects {
             Some(seal) => seal.is_intact(sql).await?,
             None => None,
         };
-        // A grant on single columns hides their versions.
-        let may_read: bool =
-            sql.query_one("SELECT has_table_privilege($1::oid, 'SELECT')", &[&table.oid]).await?.get(0);
+        let may_read = table.shows_versions(sql).await?;
         if let Some(seal) = position.seal().filter(|_| may_read && is_intact == Some(true)) {
             return self.note_newer(sql, table, seal.xid()).await;
         }
@@ -244,6 +242,10 @@ impl Reader {
         // Such a one may have committed before that place, and be too late for the stamp.
         let has_alterer = !self.table.alterers(sql, &[]).await?.is_empty();
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
+        if doubts.has_new_weights && doubts.is_of_parts {
+            let rows = self.connect_for_rows().await?;
+            doubts.has_new_weights = position.stamp.has_unseen_rows(&rows, &self.table).await?;
+        }
         doubts.has_new_rows |= self.has_lost_part;
         doubts.has_new_weights |= self.has_lost_part && self.table.has_weights();
         if doubts.has_moved && self.table.has_weights() {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_postgres::{Client, Row};
 
+use super::policies::with_all_rows;
 use super::table::{KEYS, TREE, Table};
 use crate::inward::IDLE_TICK;
 
@@ -28,7 +29,8 @@ const PARTS: &str = "
 /// the parts up to the number `$4`.
 ///
 /// Then the parts after that number, unless all of them are native. Then the sum of the versions of the other columns.
-/// Then [`Stamp::order`] and [`Stamp::spelling`]. Last, the sums of the inner versions, of all parts and of those up to `$4`.
+/// Then [`Stamp::order`] and [`Stamp::spelling`]. Last, the sums of the inner versions, of all parts and of those up to `$4`,
+/// and [`Stamp::horizon`].
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -46,8 +48,23 @@ const STAMP: &str = "
             SELECT string_agg(current_setting(name), ' ')
             FROM unnest('{TimeZone, DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary}'::text[]) name)), 0)::text END,
         (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts),
-        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts WHERE oid <= $4)
+        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts WHERE oid <= $4), txid_snapshot_xmin(txid_current_snapshot())
     FROM pg_attribute WHERE attrelid = $1";
+
+/// Whether a part of the table `$1` may have rows that are in no change since the transaction `$2`. `{}` stands for its name.
+///
+/// It may if it is new, as it may have been filled before it was attached. It may also if it was unlogged, but the way
+/// back from that makes every row new, which `VACUUM FULL` does not.
+/// A part that has merely gone leaves the others' weights as they were.
+const HAS_UNSEEN_ROWS: &str = "
+    horizon (age) AS (SELECT age(($2::int8 % 4294967296)::text::xid)),
+    touched AS (SELECT oid, relkind, coalesce(age(i.xmin) <= age, false) AS is_attached
+        FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid, horizon
+        WHERE least(age(i.xmin), age(c.xmin)) <= age)
+    SELECT txid_snapshot_xmax(txid_current_snapshot()) - $2 NOT BETWEEN 0 AND 1000000000
+        OR EXISTS (SELECT FROM touched WHERE is_attached AND relkind = 'p')
+        OR EXISTS (SELECT FROM {} t JOIN touched ON touched.oid = t.tableoid, horizon GROUP BY t.tableoid
+            HAVING bool_or(is_attached) OR NOT bool_or(age(t.xmin) > horizon.age AND age(t.xmin) < 2147483647))";
 
 /// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
 ///
@@ -78,6 +95,9 @@ pub struct Stamp {
     /// The sum of their inner versions. Release 0.4.0 has saved none.
     #[serde(default)]
     inner_parts: String,
+    /// All transactions before this one had ended. Release 0.4.0 has saved none.
+    #[serde(default)]
+    horizon: Option<i64>,
     /// The indexes that keep two rows from being one edge.
     keys: Vec<u32>,
 }
@@ -94,6 +114,8 @@ pub struct Doubts {
     pub has_new_rows: bool,
     /// Rows that are in no change may have other weights. A trade of names misleads only the changes.
     pub has_new_weights: bool,
+    /// The only reason for that is in the parts, so [the rows](Stamp::has_unseen_rows) may dispel it.
+    pub is_of_parts: bool,
     /// The table itself has been attached or detached, which matters if it is published only through a parent.
     pub has_moved: bool,
     /// No one unique index was there all the time, so an edge may have had two rows.
@@ -125,10 +147,20 @@ impl Stamp {
             has_new_ends: now.ends != self.ends || now.spelling != self.spelling,
             has_new_rows: has_other_rows || may_have_traded || has_moved,
             has_new_weights: table.has_weights() && (has_other_rows || (is_rewritten && now.weight != self.weight)),
+            is_of_parts: has_other_rows
+                && now.started == self.started
+                && !(is_rewritten && (&now.ends, &now.weight) != (&self.ends, &self.weight)),
             has_moved,
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))
+    }
+
+    /// Whether a part may have got rows since this stamp that the stream lacks. It may read the whole table.
+    pub async fn has_unseen_rows(&self, sql: &Client, table: &Table) -> Result<bool> {
+        let (Some(horizon), true) = (self.horizon, table.shows_versions(sql).await?) else { return Ok(true) };
+        let query = format!("{TREE}, {}", HAS_UNSEEN_ROWS.replace("{}", &table.name));
+        with_all_rows(sql, table, async { Ok(sql.query_one(&query, &[&table.oid, &horizon]).await?.get(0)) }).await
     }
 
     /// Whether the rows have not been written anew since `earlier`.
@@ -166,6 +198,7 @@ impl Stamp {
                 parts,
                 last_part,
                 inner_parts: row.get(12),
+                horizon: row.get(14),
                 keys,
             },
             row,

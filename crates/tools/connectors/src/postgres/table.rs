@@ -322,6 +322,11 @@ impl Table {
         Ok(sql.query_one(&query, &[&self.oid, &&self.columns[..2], &is_unpublished, &publication]).await?.get(0))
     }
 
+    /// Whether this user may read which transaction wrote a row. A grant on single columns hides that.
+    pub async fn shows_versions(&self, sql: &Client) -> Result<bool> {
+        Ok(sql.query_one("SELECT has_table_privilege($1::oid, 'SELECT')", &[&self.oid]).await?.get(0))
+    }
+
     /// Whether `publication` has its changes also while it is detached.
     pub async fn is_published_itself(&self, sql: &Client, publication: &str) -> Result<bool> {
         Ok(sql.query_one(PUBLISHES_ITSELF, &[&publication, &self.oid]).await?.get(0))
