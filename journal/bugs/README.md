@@ -355,6 +355,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [chart-cannot-restore-with-keys](chart-cannot-restore-with-keys.md) | With keys, the chart's cluster could not be restored |
 | [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches |
 | [standby-raises-the-format-under-an-old-follower](standby-raises-the-format-under-an-old-follower.md) | the follower was shut out, the status had no warning, and the archive got a gap. |
+| [down-misses-a-linked-folder](down-misses-a-linked-folder.md) | it said "stopped 0 nodes" and ended with 0. |
 
 | betweenness, and graphs that fail | |
 |---|---|
@@ -512,7 +513,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [innocent-graph-waits-for-room](innocent-graph-waits-for-room.md) | After a forced recovery, a graph that had not grown waited for room |
 | [interrupted-recovery-forgets-a-graph](interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
 | [late-witness-is-ignored](late-witness-is-ignored.md) | A node that knew of lost writes was ignored if it started late. **Fixed in part** |
-| [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost |
+| [late-witness-misses-a-drop](late-witness-misses-a-drop.md) | A late witness did not stop the cluster if only drops and creations were lost. **Fixed in part** |
 | [late-workers-lose-a-graph](late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [later-writers-push-adopted-records-out](later-writers-push-adopted-records-out.md) | Writers after a forced recovery made it forget a request, and the tickets did not say so |
 | [layout-numbers-run-out](layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
@@ -579,7 +580,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [sound-job-held-in-an-upgrade](sound-job-held-in-an-upgrade.md) | A long but sound job published nothing until the last node was upgraded |
 | [stale-reads-end-after-a-long-wait](stale-reads-end-after-a-long-wait.md) | Stale reads lacked a dead node's cells once the log had waited for 10 s |
-| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable. **Fixed in part** |
+| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
 | [stale-reads-need-all-restarted](stale-reads-need-all-restarted.md) | Stale reads failed unless every node had restarted |
 | [status-hides-full-disks](status-hides-full-disks.md) | With all disks full, the status did not say so |
 | [status-names-no-silent-voter](status-names-no-silent-voter.md) | The status did not say why two of three log nodes elected no leader |
@@ -643,6 +644,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [old-upgrade-withdraws-results](old-upgrade-withdraws-results.md) | After an upgrade from 0.3.0 or earlier, old results answer 410, and so do plain reads under an open manual batch. **Open** |
 | [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
 | [recovery-runs-later-checkpoints-in-the-old-format](recovery-runs-later-checkpoints-in-the-old-format.md) | after a recovery from a log of before the upgrade, a large matching's summary and pairs disagreed for good. |
+| [deletes-take-the-cells-space](deletes-take-the-cells-space.md) | On full disks of 17 MB with one node lost, a burst of deletes stopped results. **Open** |
 
 | moves, growth and room | |
 |---|---|
