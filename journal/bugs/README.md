@@ -204,6 +204,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [backslashes-stop-the-feed](backslashes-stop-the-feed.md) | from-postgres did not start where backslashes are escapes |
 | [tombstone-with-text-ids-is-lost](tombstone-with-text-ids-is-lost.md) | From-kafka lost a tombstone without a word if its key had text around the ids |
 | [attached-table-is-copied-again](attached-table-is-copied-again.md) | from-postgres copies a table with weights after it has been attached or detached |
+| [graph-named-by-a-number](graph-named-by-a-number.md) | From-kafka stopped at sound keys if its graph's name was a number |
+| [upkeep-starts-a-copy](upkeep-starts-a-copy.md) | Routine upkeep made from-postgres copy its table again. **Fixed in part** |
 
 | backups, the commands and Python | |
 |---|---|
@@ -356,6 +358,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [moment-has-later-positions](moment-has-later-positions.md) | A restored moment has sources and positions of later batches |
 | [standby-raises-the-format-under-an-old-follower](standby-raises-the-format-under-an-old-follower.md) | the follower was shut out, the status had no warning, and the archive got a gap. |
 | [down-misses-a-linked-folder](down-misses-a-linked-folder.md) | it said "stopped 0 nodes" and ended with 0. |
+| [demand-lacks-two-checks](demand-lacks-two-checks.md) | Demand took names that look alike, and `load --delete` took it for roads |
+| [single-claim-loses-held](single-claim-loses-held.md) | A single claim's `held` reached no client |
 
 | betweenness, and graphs that fail | |
 |---|---|
