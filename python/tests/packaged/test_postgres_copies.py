@@ -250,6 +250,7 @@ def test_attaching_the_table_itself_applies_no_row_again(
         postgres.sql(f"INSERT INTO edges VALUES ({row}, {row}, 6)")
         eventually("the new row", partial(lambda it: client.edges("left", it, graph="berlin").degree, row))
     assert "copied again" not in connector.output and not client.edges("left", 1, graph="berlin").degree
+    assert client.matching(graph="berlin").weight == 12
 
 
 def test_weights_that_changed_while_it_was_away_from_its_published_parent_are_copied(
@@ -298,6 +299,67 @@ def test_the_upkeep_of_partitions_applies_no_row_again(
     eventually("the new row", lambda: client.edges("left", 2, graph="berlin").degree)
     if "copied again" in connector.output or client.edges("left", 1, graph="berlin").degree:
         raise LookupError(connector.output)
+
+
+def test_a_table_may_have_the_names_that_the_audit_uses(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{PARTITIONED}; ALTER TABLE edges ADD is_attached bool; ALTER TABLE edges RENAME TO tree")
+    postgres.sql("INSERT INTO tree VALUES (1, 1, 5)")
+    connect(cluster, *("tree" if it == "edges" else it for it in feeding(postgres, "--graph", "berlin")))
+    await_slot(postgres)
+    eventually("the copy", lambda: client.matching(graph="berlin").weight == 5)
+    for statement in ("VACUUM FULL tree", "DROP TABLE high", "INSERT INTO tree VALUES (2, 2, 6)"):
+        postgres.sql(statement)
+    eventually("the new row", lambda: client.matching(graph="berlin").weight == 11)
+
+
+GRAND = "CREATE TABLE grand (LIKE edges) PARTITION BY RANGE (src)"
+ADOPT, DISOWN = "ALTER TABLE grand ATTACH PARTITION parent DEFAULT", "ALTER TABLE grand DETACH PARTITION parent"
+UPDATE = "UPDATE edges SET weight = 9"
+FRESH = """CREATE TABLE fresh PARTITION OF edges DEFAULT; INSERT INTO edges VALUES (300, 3, 5);
+    ALTER TABLE edges DETACH PARTITION fresh; UPDATE fresh SET weight = 9;
+    ALTER TABLE edges ATTACH PARTITION fresh DEFAULT"""
+
+
+@pytest.mark.parametrize(
+    ("tables", "published", "steps"),
+    [
+        (f"{PARTITIONED}; {PARENT}", "edges, parent WITH (publish_via_partition_root)", [ATTACH, UPDATE, DETACH]),
+        (f"{WEIGHTED}; {PARENT}; {ATTACH}; {GRAND}; {ADOPT}", "grand", [DISOWN, UPDATE, ADOPT, "VACUUM FULL edges"]),
+        pytest.param(
+            PARTITIONED,
+            "edges WITH (publish_via_partition_root)",
+            [FRESH],
+            marks=pytest.mark.xfail(strict=True, raises=LookupError, reason="journal/bugs/parents-hide-weights.md"),
+        ),
+    ],
+    ids=["parent", "grandparent", "fresh"],
+)
+def test_no_weight_hides_behind_a_change_of_parents(
+    cluster: Cluster,
+    client: Client,
+    postgres: Postgres,
+    connect: Connect,
+    tables: str,
+    published: str,
+    steps: list[str],
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{tables}; INSERT INTO edges VALUES (1, 1, 5); CREATE PUBLICATION family FOR TABLE {published}")
+    flags = feeding(postgres, "--graph", "berlin", "--publication", "family")
+    connector = connect(cluster, *flags)
+    await_slot(postgres)
+    await_weights(client, postgres)
+    stop(connector, postgres)
+    for statement in [*steps, "INSERT INTO edges VALUES (2, 2, 6)"]:
+        postgres.sql(statement)
+    connect(cluster, *flags)
+    eventually("the new row", lambda: client.edges("left", 2, graph="berlin").degree)
+    if steps == [FRESH] and client.matching(graph="berlin").weight == 16:
+        raise LookupError("the fresh partition's row has its first weight")
+    await_weights(client, postgres)
 
 
 UNLOGGED = "ALTER TABLE low SET UNLOGGED; UPDATE low SET weight = 9 WHERE src = 1; ALTER TABLE low SET LOGGED"

@@ -347,7 +347,9 @@ mod tests {
                 prop_assert!(wholes.contains(&found));
                 let is_last = index + 1 == steps.len() && !crashes;
                 for _ in 0..if is_last { steps.len() } else { usize::from(has_room) } {
-                    backlog.thin_front();
+                    if steps.len() % 2 == 0 {
+                        backlog.thin_front();
+                    }
                     let Some((updates, position)) = backlog.front() else { break };
                     apply(&mut found, &updates, shape);
                     prop_assert!(wholes.contains(&found));

@@ -251,6 +251,9 @@ impl Reader {
         if doubts.has_moved && self.table.has_weights() {
             doubts.has_new_weights |= !self.table.is_published_itself(sql, &self.publication).await?;
         }
+        if doubts.may_have_had_parent && self.table.has_weights() {
+            doubts.has_new_weights |= self.table.may_be_published_as_parent(sql, &self.publication).await?;
+        }
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
         doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
         if doubts != Doubts::default() {

@@ -30,7 +30,7 @@ const PARTS: &str = "
 ///
 /// Then the parts after that number, unless all of them are native. Then the sum of the versions of the other columns.
 /// Then [`Stamp::order`] and [`Stamp::spelling`]. Last, the sums of the inner versions, of all parts and of those up to `$4`,
-/// and [`Stamp::horizon`].
+/// [`Stamp::horizon`] and [`Stamp::ancestry`].
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -48,10 +48,12 @@ const STAMP: &str = "
             SELECT string_agg(current_setting(name), ' ')
             FROM unnest('{TimeZone, DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary}'::text[]) name)), 0)::text END,
         (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts),
-        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts WHERE oid <= $4), txid_snapshot_xmin(txid_current_snapshot())
+        (SELECT concat(sum(hashtextextended(inner_version, 0))) FROM parts WHERE oid <= $4), txid_snapshot_xmin(txid_current_snapshot()),
+        (SELECT concat(sum(hashtextextended(concat(inhrelid, ' ', i.xmin), 0)))
+            FROM pg_partition_ancestors($1::oid::regclass) JOIN pg_inherits i ON inhrelid = relid WHERE inhrelid <> $1)
     FROM pg_attribute WHERE attrelid = $1";
 
-/// Whether a part of the table `$1` may have rows that are in no change since the transaction `$2`. `{}` stands for its name.
+/// Whether a part of the table `$1` may have rows that are in no change since the transaction `$2`. `{}` stands for its name and schema.
 ///
 /// It may if it is new, as it may have been filled before it was attached. It may also if it was unlogged, but the way
 /// back from that makes every row new, which `VACUUM FULL` does not.
@@ -64,7 +66,7 @@ const HAS_UNSEEN_ROWS: &str = "
     SELECT txid_snapshot_xmax(txid_current_snapshot()) - $2 NOT BETWEEN 0 AND 1000000000
         OR EXISTS (SELECT FROM touched WHERE is_attached AND relkind = 'p')
         OR EXISTS (SELECT FROM {} t JOIN touched ON touched.oid = t.tableoid, horizon GROUP BY t.tableoid
-            HAVING bool_or(is_attached) OR NOT bool_or(age(t.xmin) > horizon.age AND age(t.xmin) < 2147483647))";
+            HAVING bool_or(touched.is_attached) OR NOT bool_or(age(t.xmin) > horizon.age AND age(t.xmin) < 2147483647))";
 
 /// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
 ///
@@ -98,6 +100,9 @@ pub struct Stamp {
     /// All transactions before this one had ended. Release 0.4.0 has saved none.
     #[serde(default)]
     horizon: Option<i64>,
+    /// It changes if a table that this is a partition of is attached or detached. Release 0.4.0 has saved none.
+    #[serde(default)]
+    ancestry: Option<String>,
     /// The indexes that keep two rows from being one edge.
     keys: Vec<u32>,
 }
@@ -116,8 +121,10 @@ pub struct Doubts {
     pub has_new_weights: bool,
     /// The only reason for that is in the parts, so [the rows](Stamp::has_unseen_rows) may dispel it.
     pub is_of_parts: bool,
-    /// The table itself has been attached or detached, which matters if it is published only through a parent.
+    /// The table itself or an ancestor has been attached or detached, which matters if it is published only through a parent.
     pub has_moved: bool,
+    /// All columns that are read have been altered, as by attaching it. If it is detached again, nothing else shows that.
+    pub may_have_had_parent: bool,
     /// No one unique index was there all the time, so an edge may have had two rows.
     pub has_new_key: bool,
 }
@@ -137,6 +144,7 @@ impl Stamp {
         let has_other_parts = row.get::<_, &str>(7) != self.parts;
         let has_moved = has_other_parts && !self.inner_parts.is_empty() && row.get::<_, &str>(13) == self.inner_parts;
         let has_lost_part = has_other_parts && !has_moved;
+        let has_moved = has_moved || (self.ancestry.is_some() && now.ancestry != self.ancestry);
         let mut has_other_rows = has_lost_part || (is_rewritten && now.ends != self.ends);
         if let (false, Some(newcomers)) = (has_other_rows, row.get::<_, Option<Vec<u32>>>(8)) {
             let has_rows = "SELECT EXISTS (SELECT FROM unnest($1::oid[]) part WHERE pg_relation_size(part) > 0)";
@@ -151,6 +159,7 @@ impl Stamp {
                 && now.started == self.started
                 && !(is_rewritten && (&now.ends, &now.weight) != (&self.ends, &self.weight)),
             has_moved,
+            may_have_had_parent: now.columns().zip(self.columns()).take(3).all(|(new, old)| new != old),
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))
@@ -159,7 +168,10 @@ impl Stamp {
     /// Whether a part may have got rows since this stamp that the stream lacks. It may read the whole table.
     pub async fn has_unseen_rows(&self, sql: &Client, table: &Table) -> Result<bool> {
         let (Some(horizon), true) = (self.horizon, table.shows_versions(sql).await?) else { return Ok(true) };
-        let query = format!("{TREE}, {}", HAS_UNSEEN_ROWS.replace("{}", &table.name));
+        // Without its schema, a name of the query's own could hide it.
+        let name = "SELECT concat(relnamespace::regnamespace, '.', quote_ident(relname)) FROM pg_class WHERE oid = $1";
+        let name: String = sql.query_one(name, &[&table.oid]).await?.get(0);
+        let query = format!("{TREE}, {}", HAS_UNSEEN_ROWS.replace("{}", &name));
         with_all_rows(sql, table, async { Ok(sql.query_one(&query, &[&table.oid, &horizon]).await?.get(0)) }).await
     }
 
@@ -199,6 +211,7 @@ impl Stamp {
                 last_part,
                 inner_parts: row.get(12),
                 horizon: row.get(14),
+                ancestry: row.get(15),
                 keys,
             },
             row,

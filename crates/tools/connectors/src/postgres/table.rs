@@ -86,6 +86,12 @@ const PUBLISHES_ITSELF: &str = "
         WHERE entry.refclassid = p.tableoid AND entry.refobjid = p.oid
             AND (way.refclassid, way.refobjid) IN ((c.tableoid, c.oid), ('pg_namespace'::regclass::oid, relnamespace)))))";
 
+/// Whether the table `$2` has partitions, whose changes the publication `$1` would send as another's if it were attached to that.
+const MAY_PUBLISH_AS_PARENT: &str = "
+    SELECT EXISTS (SELECT FROM pg_publication p, pg_class c WHERE pubname = $1 AND c.oid = $2 AND relkind = 'p' AND pubviaroot
+        AND (puballtables OR EXISTS (SELECT FROM pg_depend WHERE refclassid = p.tableoid AND refobjid = p.oid
+            AND (classid, objid) NOT IN (SELECT r.tableoid, r.oid FROM pg_publication_rel r WHERE prrelid = c.oid))))";
+
 /// The transactions that have written to the table `$1`, and have not ended for all to see.
 const WRITERS: &str = "
     SELECT ARRAY(SELECT virtualtransaction FROM pg_locks JOIN tree ON relation = oid
@@ -330,6 +336,11 @@ impl Table {
     /// Whether `publication` has its changes also while it is detached.
     pub async fn is_published_itself(&self, sql: &Client, publication: &str) -> Result<bool> {
         Ok(sql.query_one(PUBLISHES_ITSELF, &[&publication, &self.oid]).await?.get(0))
+    }
+
+    /// Whether the stream would say nothing of this table's changes while it had a parent.
+    pub async fn may_be_published_as_parent(&self, sql: &Client, publication: &str) -> Result<bool> {
+        Ok(sql.query_one(MAY_PUBLISH_AS_PARENT, &[&publication, &self.oid]).await?.get(0))
     }
 
     /// Makes sure that `publication` has this table, and creates it if there is none.
