@@ -15,3 +15,5 @@ That alone would have made a position older than before if it had moved without 
 **Cost.** With a connector that is idle, those 32 KiB of the cluster state are always in use. The archive has one more position for each batch with such a move.
 
 **Test.** `test_no_batch_has_the_sources_of_a_later_one_without_updates` in `python/tests/test_archive_moments.py`.
+
+**A gap in the fix.** An outside test let 32 KiB of sources come and go first. Those records never age, so every later move was dropped at once, and moments had older positions. Moves now keep 8 KiB of their own, which `neither_kind_of_turn_crowds_the_other_out` shows.
