@@ -5,7 +5,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 
 | several areas | |
 |---|---|
-| [stalls-that-remain](stalls-that-remain.md) | The rarer stalls and refusals. **Open** |
+| [stalls-that-remain](stalls-that-remain.md) | The stalls and refusals that are open. **Open** |
 
 | the matching | |
 |---|---|
@@ -206,6 +206,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [attached-table-is-copied-again](attached-table-is-copied-again.md) | from-postgres copies a table with weights after it has been attached or detached |
 | [graph-named-by-a-number](graph-named-by-a-number.md) | From-kafka stopped at sound keys if its graph's name was a number |
 | [upkeep-starts-a-copy](upkeep-starts-a-copy.md) | Routine upkeep made from-postgres copy its table again. **Fixed in part** |
+| [parents-hide-weights](parents-hide-weights.md) | `from-postgres` missed weights that changed while the table, its parent or a new partition was attached elsewhere. **Fixed in part** |
 
 | backups, the commands and Python | |
 |---|---|
@@ -649,6 +650,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
 | [recovery-runs-later-checkpoints-in-the-old-format](recovery-runs-later-checkpoints-in-the-old-format.md) | after a recovery from a log of before the upgrade, a large matching's summary and pairs disagreed for good. |
 | [deletes-take-the-cells-space](deletes-take-the-cells-space.md) | On full disks of 17 MB with one node lost, a burst of deletes stopped results. **Open** |
+| [recovery-skips-late-workers](recovery-skips-late-workers.md) | A recovery from old copies did not wait for one or two silent workers, and lost what only they had |
 
 | moves, growth and room | |
 |---|---|

@@ -112,7 +112,7 @@ pub use sources::{
 pub use stale::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 pub use status::{
     AskWitness, CheckpointWeight, GetHttpAddress, GetLogObstacle, GetStatus, GetVitals, GiveUp, Inventory,
-    ListCheckpoints, LogObstacle, MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
+    ListCheckpoints, LogObstacle, MeasureStatus, NotedLayout, ShowFormat, Status, Testimony, WeighCheckpoint,
 };
 pub use time::{BatchTime, ClockReading, CompareClocks, GetBatchTime, HeldStep};
 pub use write::{

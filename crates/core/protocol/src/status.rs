@@ -84,6 +84,11 @@ call!(77, AskWitness => Testimony);
 pub struct ListCheckpoints(pub u64);
 call!(78, ListCheckpoints => Option<Inventory>);
 
+/// Has a worker take up the format of those checkpoints, which its answer then names. Release 0.4.0 neither asks nor answers this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowFormat(pub u64);
+call!(178, ShowFormat => ());
+
 /// The answer to [`ListCheckpoints`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
@@ -93,7 +98,7 @@ pub struct Inventory {
     pub exports: Vec<Holding>,
     /// Those among them that are damaged, or cannot be read.
     pub damaged: Vec<Holding>,
-    /// Whether it is still finding that out.
+    /// Whether it is still finding that out, or waits for a [`ShowFormat`].
     pub is_checking: bool,
     /// What it has noted about some of them, unless that cannot be read.
     pub layouts: Option<Vec<NotedLayout>>,

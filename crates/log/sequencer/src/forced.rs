@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt};
 use roundhouse_cluster_state::{ClusterState, Command, Draft, Membership, Remains, keep_one_side};
 use roundhouse_model::{FormatVersion, Grid, NodeId};
 use roundhouse_plan::REPLICAS;
-use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
+use roundhouse_protocol::{Holding, Inventory, ListCheckpoints, ShowFormat};
 
 use crate::adopted_room;
 use crate::log_node::LogNode;
@@ -41,7 +41,8 @@ impl Answers {
         let needs_all = may_hide_one || draft.strands_a_graph || purges_a_graph;
         Some(if !checking.is_empty() {
             format!("the forced recovery is waiting while nodes {checking:?} check their checkpoints")
-        } else if needs_all && !silent.is_empty() {
+        } else if !silent.is_empty() {
+            // Those that answer may be on old copies, so even one silent worker can have the only newer checkpoint.
             format!(
                 "the forced recovery is waiting for checkpoints on nodes {silent:?}: start them, or force it again and name \
                  them as lost too"
@@ -124,7 +125,13 @@ impl LogNode {
             (self.plan.cluster(), &ListCheckpoints(self.read(|cluster_state| cluster_state.placement().history)));
         let workers =
             Vec::from_iter(cluster.present().map(|node| node.id).filter(|&node| self.plan.roles(node).worker));
-        let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
+        let ask = |node| async move {
+            let inventory = self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten();
+            if inventory.as_ref().is_some_and(|it| it.is_checking) {
+                _ = self.host.call(node, &ShowFormat(call.0), ASK_TIMEOUT).await;
+            }
+            (node, inventory)
+        };
         let (mut replies, mut answers): (Vec<_>, _) =
             (stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE).collect().await, Answers::default());
         let mut inventories = Vec::from_iter(replies.iter_mut().filter_map(|(_, reply)| reply.as_mut()));

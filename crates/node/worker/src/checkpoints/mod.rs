@@ -20,7 +20,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use roundhouse_environment::{File, Host};
-use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
+use roundhouse_model::FormatVersion;
+use roundhouse_protocol::{Holding, Inventory, ListCheckpoints, ShowFormat};
 use roundhouse_store::{inventory, quarantine};
 use tokio::time::{Instant, sleep};
 
@@ -50,16 +51,19 @@ pub(crate) fn serve_lists(host: &Host) {
     host.serve(move |_, ListCheckpoints(history)| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         let damaged = check.get_or_init(|| find_damaged(&host, history)).get().cloned();
-        let list = move || {
-            let (is_checking, (found, format)) =
-                (damaged.is_none(), inventory::take_with_format(&*disk, history).ok()?);
-            Some((Inventory { damaged: damaged.unwrap_or_default(), is_checking, ..found }, format))
-        };
         async move {
-            let (inventory, format) = host.blocking(list).await?;
-            // The log may be from before an upgrade. The answer names this format, and so tells the leader of it.
+            let (found, format) = host.blocking(move || inventory::take_with_format(&*disk, history).ok()).await?;
+            // The log may be from before an upgrade, and so may the leader's program. That must wait, and not take us for silent.
+            let is_checking = damaged.is_none() || format > Some(host.format().max(FormatVersion::OLDEST));
+            Some(Inventory { damaged: damaged.unwrap_or_default(), is_checking, ..found })
+        }
+    });
+    let asked = host.clone();
+    host.serve(move |_, ShowFormat(history)| {
+        let (host, disk) = (asked.clone(), asked.disk().clone());
+        async move {
+            let format = host.blocking(move || inventory::take_with_format(&*disk, history).ok()?.1).await;
             format.into_iter().for_each(|format| host.learn_format(format));
-            Some(inventory)
         }
     });
 }

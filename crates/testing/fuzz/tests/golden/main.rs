@@ -137,7 +137,7 @@ fn messages() -> String {
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     calls![FollowThrough, EndOfBatch, ListBatches, ListResults, NoteArchived, WereGranted];
-    calls![ForgetArchive, ListAddresses, OfferFormat, roundhouse_protocol::FollowEach];
+    calls![ForgetArchive, ListAddresses, OfferFormat, roundhouse_protocol::FollowEach, ShowFormat];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, PlacementNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<PlacementNews>().with::<Page>();
     text + &schema.describe_beyond(&stored_types())

@@ -176,9 +176,9 @@ fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
     sim.machines.start_all();
     assert_eq!(load(&mut sim, "compat", 100), 200);
 
-    // One alone hides none, so it need not be named.
+    // Even one may hide some, so it must be named.
     sim.machines.destroy(NodeId(8));
-    sim.machines.force_recovery(&[]);
+    sim.machines.force_recovery(&[NodeId(8)]);
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
 

@@ -426,6 +426,21 @@ fn a_recovery_from_an_old_log_names_the_standby_first_among_late_workers() {
     wait_for_late_workers(true, "cannot recover without a leader or nodes [3]");
 }
 
+/// The others may be on old copies too, and so have lost the checkpoints that they were given.
+#[test]
+fn a_recovery_waits_for_a_single_worker_that_nobody_has_named_as_lost() {
+    let cluster = Cluster { checkpoint_every_bytes: Some(200), log_standbys: Some(false), ..Cluster::of_size(5) };
+    let (mut sim, _) = start(cluster);
+    sim.machines.force_recovery(&[]);
+    sim.machines.world.cut_power(NodeId(4));
+    sim.run_for(Duration::from_secs(60));
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    assert!(status.contains("waiting for checkpoints on nodes {4}"), "{status}");
+    sim.machines.start_all();
+    sim.change_producer();
+    assert_eq!(publish(&mut sim, edges(100..105)).edges, 15);
+}
+
 fn wait_for_late_workers(has_standbys: bool, words: &str) {
     let cluster =
         Cluster { checkpoint_every_bytes: Some(200), log_standbys: Some(has_standbys), ..Cluster::of_size(9) };

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use axum::http::Method;
 use roundhouse_model::{FormatVersion, NodeId, Update, mix};
 use roundhouse_plan::Cluster;
+use roundhouse_protocol::ListCheckpoints;
 use roundhouse_sim::Simulation;
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::{Graph, Switch};
@@ -98,6 +99,24 @@ fn a_large_graph_keeps_to_its_switch_cost_from_its_first_job_after_the_upgrade()
     }
 }
 
+/// One of 0.4.0 only lists the checkpoints, and could not hear an answer in a later format.
+fn assert_an_old_leader_would_wait(sim: &mut Simulation, history: u64) {
+    let workers = Vec::from_iter((0..8).map(NodeId));
+    sim.machines.world.partition(&workers, &workers);
+    let ask = |sim: &mut Simulation| {
+        sim.run_for(10 * SECOND);
+        Vec::from_iter(workers.iter().map(|&node| {
+            sim.machines.world.run(node, |host| async move {
+                let inventory = host.call(node, &ListCheckpoints(history), SECOND).await.unwrap().unwrap();
+                (inventory.is_checking, host.format())
+            })
+        }))
+    };
+    let [_, answers] = [ask(sim), ask(sim)];
+    assert!(answers.iter().any(|it| it.0) && answers.iter().all(|it| it.1 <= OLD), "{answers:?}");
+    sim.machines.world.heal();
+}
+
 #[test]
 fn a_recovery_from_a_log_of_before_the_upgrade_runs_no_later_checkpoint_in_the_old_format() {
     for manual_batches in [false, true] {
@@ -108,6 +127,7 @@ fn a_recovery_from_a_log_of_before_the_upgrade_runs_no_later_checkpoint_in_the_o
         restart(&mut bids.sim, FormatVersion::NEWEST);
         (0..10).for_each(|_| _ = bids.assert_steady());
         bids.sim.run_for(10 * SECOND);
+        let history = bids.sim.machines.layouts.placement().unwrap().history;
         for (node, log) in old_logs {
             let world = &mut bids.sim.machines.world;
             world.cut_power(node);
@@ -118,6 +138,7 @@ fn a_recovery_from_a_log_of_before_the_upgrade_runs_no_later_checkpoint_in_the_o
         }
         // A member stays away, so the format would not rise by itself.
         bids.sim.machines.force_recovery(&[NodeId(8)]);
+        assert_an_old_leader_would_wait(&mut bids.sim, history);
         bids.sim.run_for(30 * SECOND);
         // The last of those since the upgrade may be in no checkpoint.
         bids.sent_count -= 2000;
