@@ -12,6 +12,12 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 | If all nodes are starved of CPU, results can pause for over 2 s around a planned stop. | Give each node a core. | None, as it is a missed time on busy cores. [What is mended](../stalls.md) |
 | On a small log, two graphs that fill their shares within 30 s of getting stuck hold eight ninths of it, and busy others get 429. | Bring their workers back, or drop them. | `graphs_that_fill_their_shares_before_…`. [Why it stays](carrying-starts-over.md) |
 
+## Disks
+
+| what can happen | what to do | test |
+|---|---|---|
+| If the disks have no room for the next checkpoint, a burst of deletes can take the space that the cells need, and on very short disks the log's too. Results then stop until there is more space. Nothing is lost. | Enlarge the disks. Before that, delete only a few thousand edges at a time. | `bulk_deletes_that_short_disks_take_are_published`. [What failed](deletes-take-the-cells-space.md) |
+
 ## Text ids
 
 | what can happen | what to do | test |
@@ -37,6 +43,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 |---|---|---|
 | Under the auction, a matching of up to a few hundred thousand edges is solved whole when one batch nearly doubles it or, with costs, changes a quarter of it. That can hold results up for a second, or 4 s where nodes share cores. | Give each node a core. | None. [What is left](whole-solves-stall-a-stream.md) |
 | `edges?open=true` and a load's `reason` go through all of a vertex's edges. With hundreds of thousands that takes seconds, and may get 503 under a stream. | Read such a vertex's edges without `open`. | `the_open_edges_of_a_hub_are_read_…`. [Why](../ticks.md) |
+| On 21×21 cells, as with 1,000 nodes, a batch that adds 200 edges at one load of a small graph takes up to 8 exchanges for 4. So a worker's traffic grows faster than the root of the number of nodes. | Nothing: the result is right. | `a_nodes_traffic_grows_within_the_root_from_256_nodes_to_1000`, which runs only on request. [Why](wide-grid-gathers-twice.md) |
 | Betweenness has no new result while its workers fail more often than one job takes, and a restart of all nodes costs it two jobs. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
 | Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes took 200, and 600 on nodes of 28 MiB, and [now takes about a third](shrinking-fleet-takes-hundreds-of-rounds.md). The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
 

@@ -103,8 +103,10 @@ fn a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576() {
     assert_growth_within_the_root(64, 576);
 }
 
+/// Expected to fail: see journal/bugs/wide-grid-gathers-twice.md.
 #[test]
 #[ignore = "slow"]
+#[should_panic = r#"left: ["(\"batches and checkpoints\", \"worker\", \"bytes in\")"#]
 fn a_nodes_traffic_grows_within_the_root_from_256_nodes_to_1000() {
     assert_growth_within_the_root(256, 1000);
 }

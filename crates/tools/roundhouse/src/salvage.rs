@@ -59,7 +59,10 @@ impl Salvage {
                 disks.push(StoppedDisk { name, node, disk: Arc::new(folder) });
             }
         }
-        crate::node::owners::check_unlisted(&members)?;
+        for folder in crate::node::owners::check_unlisted(&members)?.outrun {
+            remark!("warning: the backup takes nothing from {}", crate::node::owners::why_outrun(folder));
+            disks.retain(|disk| disk.name != folder.display().to_string());
+        }
         let salvage = if self.quarantine {
             roundhouse_backup::Salvage::of_quarantines(&disks, self.history)?
         } else {

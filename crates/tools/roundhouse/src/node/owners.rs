@@ -55,12 +55,18 @@ pub fn check(folder: &Path, owner: Owner) -> Result<()> {
     Ok(())
 }
 
-/// Fails if one of a cluster's `folders` has no list, and the others show that it may be from a copy. Returns those without a list.
-///
-/// They show that by their logs, or because most of them have run under a later release than it has.
-pub fn check_unlisted(folders: &[PathBuf]) -> Result<Vec<&Path>> {
+/// The folders of a cluster that have no list.
+#[derive(Default)]
+pub struct Unlisted<'a> {
+    sound: Vec<&'a Path>,
+    /// Most others have run under a later release. Each is a node's own old disk or a copy's, so the cluster does without it.
+    pub outrun: Vec<&'a Path>,
+}
+
+/// Fails if one of a cluster's `folders` has no list, and its log contradicts another's.
+pub fn check_unlisted(folders: &[PathBuf]) -> Result<Unlisted<'_>> {
     let is_listed = |folder: &&PathBuf| path(folder).try_exists().unwrap_or(true);
-    let (listed_count, mut unlisted) = (folders.iter().filter(is_listed).count(), Vec::new());
+    let (listed_count, mut unlisted) = (folders.iter().filter(is_listed).count(), Unlisted::default());
     let as_disk = |folder: &Path, opened: ReadOnlyFolder| StoppedDisk {
         name: folder.display().to_string(),
         node: opened.identity.map(|it| it.node),
@@ -72,32 +78,40 @@ pub fn check_unlisted(folders: &[PathBuf]) -> Result<Vec<&Path>> {
         let is_outrun = opened.format.is_some_and(|it| it < LISTED_FROM) && 2 * listed_count > folders.len();
         let own = as_disk(folder, opened);
         let mut others = folders.iter().filter_map(|it| Some(as_disk(it, ReadOnlyFolder::open(it).ok()?)));
-        let sign = match others.find(|other| other.name != own.name && own.contradicts(other)) {
-            Some(other) => format!("its log and that in {} have gone separate ways, so one of the two", other.name),
-            None if is_outrun => "it last ran under a release before 0.3.0, unlike most others, so it".to_owned(),
-            None => {
-                unlisted.push(folder.as_path());
-                continue;
-            }
-        };
-        bail!(
-            "cannot use {}: {sign} may belong to a copy of this cluster, or to its original. Put this cluster's own folder \
-             back, or take the stranger away. To use this one all the same, create the empty file {}",
-            own.name,
-            path(folder).display()
-        );
+        if let Some(other) = others.find(|other| other.name != own.name && own.contradicts(other)) {
+            let sign = format!("its log and that in {} have gone separate ways, so one of the two", other.name);
+            bail!("cannot use {}", suspicion(folder, &sign));
+        }
+        if is_outrun { &mut unlisted.outrun } else { &mut unlisted.sound }.push(folder.as_path());
     }
     Ok(unlisted)
 }
 
+fn suspicion(folder: &Path, sign: &str) -> String {
+    format!(
+        "{}: {sign} may belong to a copy of this cluster, or to its original. Put this cluster's latest folder back, or take the \
+         doubtful one away. To use this one all the same, create the empty file {}",
+        folder.display(),
+        path(folder).display()
+    )
+}
+
+/// Names one of [`Unlisted::outrun`], and says what to do about it.
+pub fn why_outrun(folder: &Path) -> String {
+    suspicion(folder, "it last ran under a release before 0.3.0, unlike most others, so it")
+}
+
 /// Does that check before a start, and gives the old ones among the `folders` a list, as some of their nodes may fail to start.
-pub fn admit(folders: &[PathBuf], owner: Owner) -> Result<()> {
-    for folder in check_unlisted(folders)? {
+///
+/// Returns those whose nodes must not start.
+pub fn admit(folders: &[PathBuf], owner: Owner) -> Result<Vec<&Path>> {
+    let Unlisted { sound, outrun } = check_unlisted(folders)?;
+    for folder in sound {
         if ReadOnlyFolder::open(folder).is_ok_and(|it| it.format.is_some_and(|format| format < LISTED_FROM)) {
             let _or_its_node_says_why = write(folder, &[owner]);
         }
     }
-    Ok(())
+    Ok(outrun)
 }
 
 /// Makes `folder`, which is open as `disk`, that of `owner` alone.

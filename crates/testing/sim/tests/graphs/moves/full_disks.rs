@@ -13,7 +13,7 @@ use roundhouse_sim_machine::DiskCopy;
 
 use super::Story;
 use crate::cases::side_by_side;
-use crate::graphs::SECOND;
+use crate::graphs::{SECOND, ask};
 
 const REQUEST_EDGES: u64 = 2_000;
 
@@ -227,7 +227,7 @@ fn a_graph_whose_cells_have_no_space_at_all_can_be_dropped_and_purged() {
     for request in
         Vec::from_iter(story.edges.keys().map(|(left, right)| format!("delete,{left},{right}\n"))).chunks(500)
     {
-        let status = crate::graphs::ask(&mut story.sim, 0, Verb::POST, "graphs/g/updates", &request.concat()).0;
+        let status = ask(&mut story.sim, 0, Verb::POST, "graphs/g/updates", &request.concat()).0;
         assert!([200, 429].contains(&status), "{status}");
     }
     assert_eq!(story.insist(Verb::DELETE, "graphs/g", "").0, 200);
@@ -300,8 +300,56 @@ fn a_lattice_of_betweenness_that_has_filled_the_disks_can_be_deleted() {
     story.delete_all();
     story.sim.run_for(20 * SECOND);
     let path = format!("graphs/g/betweenness?min_batch={}", story.batch);
-    let was_published = crate::graphs::ask(&mut story.sim, 0, Verb::GET, &path, "").0 == 200;
+    let was_published = ask(&mut story.sim, 0, Verb::GET, &path, "").0 == 200;
     story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.disk(node).set_size(1 << 30));
     story.publish();
+    assert!(was_published, "the deletes had no result until the disks were enlarged");
+}
+
+/// Expected to fail: see journal/bugs/deletes-take-the-cells-space.md.
+#[test]
+#[should_panic = "the deletes had no result until the disks were enlarged"]
+fn bulk_deletes_that_short_disks_take_are_published() {
+    const EDGE_COUNT: u64 = 30_000;
+    let mut sim = Simulation::start(&Cluster { memory_bytes: 512 * MIB, ..Cluster::of_size(3) }, 1);
+    let disks = [0, 1, 2].map(|node| sim.machines.world.disk(NodeId(node)));
+    disks.iter().for_each(|disk| disk.set_size(300 * MIB));
+    sim.hold_batch_open();
+    sim.await_health();
+    assert_eq!(ask(&mut sim, 0, Verb::PUT, "graphs/g", r#"{"measure": "matching", "ids": "text"}"#).0, 201);
+    // It stops at a request that is refused for ten seconds, and returns the batch of the last that was taken.
+    let send = |sim: &mut Simulation, verb: &str, numbers: Range<u64>| {
+        let lines = Vec::from_iter(numbers.map(|it| format!("{verb},{:020},{:020}\n", mix(it), mix(!it))));
+        let insist = |request: &[String]| {
+            (0..100).find_map(|_| {
+                let (status, receipt) = ask(sim, 0, Verb::POST, "graphs/g/updates", &request.concat());
+                if status != 200 {
+                    sim.run_for(SECOND / 10);
+                }
+                receipt["batch"].as_u64().filter(|_| status == 200)
+            })
+        };
+        lines.chunks(REQUEST_EDGES as usize).map_while(insist).last().expect("a request is taken")
+    };
+    let edges_at = |sim: &mut Simulation, batch: u64| {
+        let (_, result) = ask(sim, 0, Verb::GET, &format!("graphs/g/matching?min_batch={batch}&wait_ms=30000"), "");
+        result["edges"].as_u64()
+    };
+    let batch = send(&mut sim, "insert", 0..EDGE_COUNT);
+    assert_eq!(edges_at(&mut sim, batch), Some(EDGE_COUNT));
+    sim.run_for(10 * SECOND);
+    for disk in &disks {
+        let space = disk.space().expect("it has a size");
+        disk.set_size(space.total_bytes - space.free_bytes + 3 * MIB);
+    }
+    sim.run_for(3 * SECOND);
+    let batch = send(&mut sim, "delete", 0..1);
+    assert_eq!(edges_at(&mut sim, batch), Some(EDGE_COUNT - 1));
+
+    let batch = send(&mut sim, "delete", 1..EDGE_COUNT);
+    sim.run_for(60 * SECOND);
+    let was_published = edges_at(&mut sim, batch).is_some();
+    disks.iter().for_each(|disk| disk.set_size(1 << 30));
+    assert!((0..4).any(|_| edges_at(&mut sim, batch).is_some()));
     assert!(was_published, "the deletes had no result until the disks were enlarged");
 }
