@@ -18,9 +18,9 @@ refuse a folder that does not list their cluster. Putting `copy` into the finger
 
 The second rule was first rejected, as the last node of a rolling upgrade from 0.2.0 looks the same. That upgrade now stops all nodes, and `up` gives all folders their lists before it starts any.
 A node does not make the check itself, as the last of several to start would then fail it. Only `up` makes copies. An empty file `owners` overrules both rules.
-Under the second rule the cluster [goes on without that folder](old-disk-stops-up.md).
+Under the second rule, one folder that is behind the others [is set aside](old-disk-stops-up.md).
 
-**Cost.** One small file, and the first `up` after 0.2.0 reads each log a few times more. A node with its own old disk of 0.2.0 stays down until an operator acts.
+**Cost.** One small file, and the first `up` after 0.2.0 reads each log a few times more.
 
 **What is left.** A mix of folders that all last ran under 0.2.0, whose logs do not contradict each other: the original has not run since it was copied, the logs are cut past each other, or the stranger has no log.
 The comparison was run on the first case, and finds nothing. Nothing can: the same bytes are left by one cluster whose other disks are old copies. Single files that are carried over are not noticed either.

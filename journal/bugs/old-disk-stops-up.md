@@ -8,9 +8,11 @@
 
 **Cause.** Such a folder cannot be told from that of a copy of the cluster, and the doubt about one folder failed the whole command.
 
-**Fix.** `up` warns, and starts the others. The node is also left out of `cluster.json`, whose command would start it unchecked. `salvage` warns, and takes nothing from that folder.
-`up` still fails if two logs contradict each other, if the others lack a majority of the log or a gateway, or if that node was joining.
+**What failed.** Starting all nodes but that one. After a stop of all nodes the log waits for each of its own, so `up` ended after 16 s with "it cannot recover without a leader or nodes [1]".
 
-**Cost.** The node stays down until its folder is taken away or vouched for. Meanwhile `up` waits its 20 s for health, and ends with status 0.
+**Fix.** `up` moves the folder to `old-folders`, and starts its node with an empty one, as after the loss of one disk. It does so only if no other folder is in doubt, and all other voters have whole logs of one history that go further than its own.
+Otherwise it might hold the only data, and `up` refuses as before. `salvage` warns, and takes nothing from that folder.
 
-**Test.** `one_that_last_ran_under_0_2_0_unlike_the_others_keeps_only_its_own_node_down` in `crates/tools/roundhouse/tests/operate/members.rs`. Its folder is a copy's, whose edge must not show.
+**Cost.** The old folder takes space until it is removed. `up` still refuses one that is a link or a mount point, or while other log nodes run. Its message says what to do.
+
+**Test.** `a_nodes_own_old_folder_of_0_2_0_is_set_aside_…` in `crates/tools/roundhouse/tests/operate/members.rs`. A copy's folder that has gone further is still refused, in `so_is_one_that_last_ran_under_0_2_0_…`.

@@ -38,6 +38,13 @@ impl StoppedDisk {
         let compare = |(own, other): (StoredLog, _)| own.contradicts(&other, |it: Entry| it.stamp.committed).ok();
         open_log(self).ok().and_then(|own| Some((own, open_log(other).ok()?))).and_then(compare) == Some(true)
     }
+
+    /// The history and the last index of its log, if it has one that is whole.
+    pub fn log_end(&self) -> Option<(u64, u64)> {
+        let log = open_log(self).ok().filter(|log| log.is_intact)?;
+        let (history, log) = (log.history?, JoinedLog::of(vec![log]));
+        Some((history, log.replayed().last().map_or(log.cut(), |last| last.index)))
+    }
 }
 
 /// What some disks have of one cluster.

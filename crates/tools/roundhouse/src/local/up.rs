@@ -100,12 +100,14 @@ impl Up {
         let plan = if is_new { self.new_plan(dir)? } else { self.stored_plan(dir)? };
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
-        let admitted = admit(dir, &plan)?;
+        let folders = Vec::from_iter(plan.cluster().present().map(|node| crate::node::data_dir(dir, node.id)));
+        let voters = Vec::from_iter(plan.voters().into_iter().map(|id| crate::node::data_dir(dir, id)));
+        crate::node::owners::admit(&folders, &voters, plan.cluster().copy)?;
 
         let mut running = processes::find(&super::config_path(dir))?;
         running.retain(|process| !process.is_doomed());
         let (mut manifest, mut children) = (ClusterFile { nodes: Vec::new() }, Vec::new());
-        for node in admitted {
+        for node in plan.cluster().present() {
             let mut member = manifest::entry(dir, &plan, node)?;
             member.pid = match running.iter().find(|process| process.id == node.id) {
                 Some(process) => process.pid,
@@ -186,23 +188,6 @@ impl Up {
         }
         Ok(Plan::new(&stored)?)
     }
-}
-
-/// The nodes that may run. The others stay out of `cluster.json` too, as its commands would start them unchecked.
-fn admit<'a>(dir: &Path, plan: &'a Plan) -> Result<Vec<&'a NodeConfig>> {
-    let folder = |node: &NodeConfig| node::data_dir(dir, node.id);
-    let folders = Vec::from_iter(plan.cluster().present().map(folder));
-    let outrun = node::owners::admit(&folders, plan.cluster().copy)?;
-    let (held, admitted): (Vec<_>, Vec<_>) = plan.cluster().present().partition(|it| outrun.contains(&&*folder(it)));
-    let can_serve = 2 * held.iter().filter(|it| plan.voters().contains(&it.id)).count() < plan.voters().len()
-        && admitted.iter().any(|it| plan.roles(it.id).gateway);
-    for node in held {
-        let why = node::owners::why_outrun(&folder(node));
-        // One that was joining would be started later, to finish that.
-        ensure!(can_serve && node.pending.is_none(), "cannot use {why}");
-        remark!("warning: node {} stays down because of {why}. Then run `up` again", node.id);
-    }
-    Ok(admitted)
 }
 
 /// Waits until no other `up` is starting nodes, or changing their memory. One that came between would start them with the old cap.

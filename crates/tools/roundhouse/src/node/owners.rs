@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use roundhouse_backup::StoppedDisk;
 use roundhouse_environment::Disk;
 use roundhouse_linux::ReadOnlyFolder;
@@ -55,11 +55,15 @@ pub fn check(folder: &Path, owner: Owner) -> Result<()> {
     Ok(())
 }
 
+fn as_disk(folder: &Path, opened: ReadOnlyFolder) -> StoppedDisk {
+    StoppedDisk { name: folder.display().to_string(), node: opened.identity.map(|it| it.node), disk: Arc::new(opened) }
+}
+
 /// The folders of a cluster that have no list.
 #[derive(Default)]
 pub struct Unlisted<'a> {
     sound: Vec<&'a Path>,
-    /// Most others have run under a later release. Each is a node's own old disk or a copy's, so the cluster does without it.
+    /// Most others have run under a later release. Each is a node's own old disk or a copy's, and must not be used.
     pub outrun: Vec<&'a Path>,
 }
 
@@ -67,11 +71,6 @@ pub struct Unlisted<'a> {
 pub fn check_unlisted(folders: &[PathBuf]) -> Result<Unlisted<'_>> {
     let is_listed = |folder: &&PathBuf| path(folder).try_exists().unwrap_or(true);
     let (listed_count, mut unlisted) = (folders.iter().filter(is_listed).count(), Unlisted::default());
-    let as_disk = |folder: &Path, opened: ReadOnlyFolder| StoppedDisk {
-        name: folder.display().to_string(),
-        node: opened.identity.map(|it| it.node),
-        disk: Arc::new(opened),
-    };
     for folder in folders.iter().filter(|it| !is_listed(it) && ReadOnlyFolder::is_at(it)) {
         // One that is locked has its node, which has made its own check.
         let Ok(opened) = ReadOnlyFolder::open(folder) else { continue };
@@ -103,15 +102,45 @@ pub fn why_outrun(folder: &Path) -> String {
 
 /// Does that check before a start, and gives the old ones among the `folders` a list, as some of their nodes may fail to start.
 ///
-/// Returns those whose nodes must not start.
-pub fn admit(folders: &[PathBuf], owner: Owner) -> Result<Vec<&Path>> {
+/// A single doubtful one is set aside if the folders of the `voters` can do without it, as after the loss of one disk.
+pub fn admit(folders: &[PathBuf], voters: &[PathBuf], owner: Owner) -> Result<()> {
     let Unlisted { sound, outrun } = check_unlisted(folders)?;
+    if let Some(&folder) = outrun.first() {
+        let refusal = || format!("cannot use {}", why_outrun(folder));
+        ensure!(outrun.len() == 1 && is_superseded(folder, voters), refusal());
+        let place = set_aside(folder).with_context(refusal)?;
+        remark!(
+            "warning: {} last ran under a release before 0.3.0, and the other nodes have gone on since. It has been moved to {}, \
+             and its node catches up from them",
+            folder.display(),
+            place.display()
+        );
+    }
     for folder in sound {
         if ReadOnlyFolder::open(folder).is_ok_and(|it| it.format.is_some_and(|format| format < LISTED_FROM)) {
             let _or_its_node_says_why = write(folder, &[owner]);
         }
     }
-    Ok(outrun)
+    Ok(())
+}
+
+/// Whether all other `voters` have whole logs of one history, which go further than any log in `folder`.
+fn is_superseded(folder: &Path, voters: &[PathBuf]) -> bool {
+    let end = |folder: &Path| as_disk(folder, ReadOnlyFolder::open(folder).ok()?).log_end();
+    let others: Option<Vec<_>> = voters.iter().filter(|it| *it != folder).map(|it| end(it)).collect();
+    let Some(others @ &[(first_history, _), ..]) = others.as_deref() else { return false };
+    let (own_history, own_index) = end(folder).unwrap_or((first_history, 0));
+    others.iter().all(|&(history, index)| history == own_history && index > own_index)
+}
+
+/// Moves `folder` one level down, where no start and no salvage comes upon it. Returns its new path.
+fn set_aside(folder: &Path) -> Result<PathBuf> {
+    // A new folder in the place of a link would be on another disk. A mount point cannot be renamed.
+    ensure!(!folder.is_symlink(), "it is a link");
+    let above = folder.with_file_name("old-folders");
+    let place = above.join(folder.file_name().context("it has no name")?);
+    std::fs::create_dir_all(&above).and_then(|()| std::fs::rename(folder, &place)).context("it cannot be set aside")?;
+    Ok(place)
 }
 
 /// Makes `folder`, which is open as `disk`, that of `owner` alone.

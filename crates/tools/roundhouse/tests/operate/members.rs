@@ -19,10 +19,6 @@ fn succeeds(dir: &Dir, words: &str) {
 /// Starts the nodes that do not run, and returns all. On a busy machine `up` may warn that health is slow to come.
 fn up(dir: &Dir) -> Vec<Value> {
     succeeds(dir, "up");
-    listed(dir)
-}
-
-fn listed(dir: &Dir) -> Vec<Value> {
     let manifest: Value = serde_json::from_slice(&fs::read(dir.0.path().join("cluster.json")).unwrap()).unwrap();
     manifest["nodes"].as_array().unwrap().clone()
 }
@@ -284,17 +280,16 @@ async fn the_folder_of_a_copy_is_refused_by_its_log_although_none_lists_its_owne
     give_the_original_a_folder_of_its_copy(Mix::BothHaveRun).await;
 }
 
+#[tokio::test]
+async fn so_is_one_that_last_ran_under_0_2_0_unlike_the_others() {
+    give_the_original_a_folder_of_its_copy(Mix::OneIsOld).await;
+}
+
 /// Expected to fail: see docs/known-issues.md.
 #[tokio::test]
 #[should_panic = "the copy's folder is not refused"]
 async fn so_is_one_whose_log_contradicts_no_other_although_all_last_ran_under_0_2_0() {
     give_the_original_a_folder_of_its_copy(Mix::AllAreOld).await;
-}
-
-/// It could as well be that node's own old disk.
-#[tokio::test]
-async fn one_that_last_ran_under_0_2_0_unlike_the_others_keeps_only_its_own_node_down() {
-    give_the_original_a_folder_of_its_copy(Mix::OneIsOld).await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -337,19 +332,12 @@ async fn give_the_original_a_folder_of_its_copy(mix: Mix) {
         Mix::OneIsOld => make_old(&folder(1)),
         Mix::BothHaveRun | Mix::AllAreOld => (0..3).for_each(|id| make_old(&folder(id))),
     }
-    for words in [format!("salvage {}", copy.0.path().join("backup").display()), "up".to_owned()] {
+    for words in ["up".to_owned(), format!("salvage {}", copy.0.path().join("backup").display())] {
         let output = dir.run(&words);
         assert!(
             String::from_utf8_lossy(&output.stderr).contains("a copy of this cluster"),
             "the copy's folder is not refused: {output:?}"
         );
-        assert_eq!(output.status.success(), mix == Mix::OneIsOld, "{output:?}");
-    }
-    if mix == Mix::OneIsOld {
-        let nodes = listed(&dir);
-        assert_eq!(Vec::from_iter(nodes.iter().map(|node| &node["id"])), [0, 2]);
-        assert_eq!(insert(&nodes, 3).await, 2);
-        assert!(!folder(1).join("files/owners").exists(), "the copy's folder has been started");
     }
     fs::remove_dir_all(folder(1)).unwrap();
     assert_eq!(insert(&up(&dir), 3).await, 2);
@@ -365,10 +353,37 @@ async fn a_folder_that_has_lost_its_list_of_owners_or_is_vouched_for_is_used() {
     assert_eq!(insert(&up(&dir), 2).await, 2);
     succeeds(&dir, "down");
     make_old(&dir.0.path().join("node-1"));
+    // Its log may be a little behind the others, so this keeps it from being set aside.
+    fs::write(dir.0.path().join("old-folders"), "").unwrap();
     assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
     fs::write(&list, "").unwrap();
-    let nodes = up(&dir);
-    assert_eq!((nodes.len(), insert(&nodes, 3).await), (3, 3));
+    assert_eq!(insert(&up(&dir), 3).await, 3);
+}
+
+#[tokio::test]
+async fn a_nodes_own_old_folder_of_0_2_0_is_set_aside_unless_the_others_have_lost_their_logs() {
+    let (dir, store) = (Dir::new(), Dir::new());
+    let (folder, kept) = (|id: u32| dir.0.path().join(format!("node-{id}")), |name| store.0.path().join(name));
+    assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
+    succeeds(&dir, "down");
+    assert!(Command::new("cp").arg("-a").arg(folder(1)).arg(kept("old")).status().unwrap().success());
+    assert_eq!(insert(&up(&dir), 2).await, 2);
+    succeeds(&dir, "down");
+    fs::remove_dir_all(folder(1)).unwrap();
+    fs::rename(kept("old"), folder(1)).unwrap();
+    make_old(&folder(1));
+    let salvaged = dir.run(&format!("salvage {}", kept("backup").display()));
+    assert!(String::from_utf8_lossy(&salvaged.stdout).contains("compat: 2 edges"), "{salvaged:?}");
+
+    fs::rename(folder(2).join("files"), kept("files")).unwrap();
+    fs::create_dir(folder(2).join("files")).unwrap();
+    fs::copy(kept("files/owners"), folder(2).join("files/owners")).unwrap();
+    assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
+    fs::remove_dir_all(folder(2).join("files")).unwrap();
+    fs::rename(kept("files"), folder(2).join("files")).unwrap();
+
+    assert_eq!(insert(&up(&dir), 3).await, 3);
+    assert!(dir.0.path().join("old-folders/node-1/identity").exists());
 }
 
 #[test]
