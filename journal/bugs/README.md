@@ -60,6 +60,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
 | [shrinking-fleet-takes-hundreds-of-rounds](shrinking-fleet-takes-hundreds-of-rounds.md) | Lowering a great fleet's capacity takes the auction hundreds of rounds. **Fixed in part** |
 | [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding took hundreds of rounds, and broke P10 |
+| [wide-grid-gathers-twice](wide-grid-gathers-twice.md) | On 21×21 cells, a small graph whose new edges share one load takes up to 8 exchanges for 4. **Open** |
 
 | connectors and the chart | |
 |---|---|
@@ -648,7 +649,8 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [old-upgrade-withdraws-results](old-upgrade-withdraws-results.md) | After an upgrade from 0.3.0 or earlier, old results answer 410, and so do plain reads under an open manual batch. **Open** |
 | [one-lossy-link-is-not-found](one-lossy-link-is-not-found.md) | Results stay slow over one link that loses packets, and so do the clients of a lossy gateway. **Open** |
 | [recovery-runs-later-checkpoints-in-the-old-format](recovery-runs-later-checkpoints-in-the-old-format.md) | after a recovery from a log of before the upgrade, a large matching's summary and pairs disagreed for good. |
-| [deletes-take-the-cells-space](deletes-take-the-cells-space.md) | On full disks of 17 MB with one node lost, a burst of deletes stopped results. **Open** |
+| [deletes-take-the-cells-space](deletes-take-the-cells-space.md) | On disks with no room for the next checkpoint, a burst of deletes can stop results. **Open** |
+| [old-disk-stops-up](old-disk-stops-up.md) | A node's own folder from before the upgrade from 0.2.0 kept all nodes down |
 
 | moves, growth and room | |
 |---|---|
