@@ -188,7 +188,12 @@ impl Matching {
 
     /// Whether `weight` is within 2 + ε of `bound`.
     pub(crate) fn is_near_enough(&self, weight: u64, bound: u64) -> bool {
-        u128::from(bound) * 1000 <= u128::from(weight) * (2000 + u128::from(self.setup.epsilon_thousandths))
+        weight >= self.least_weight(bound)
+    }
+
+    /// The least that is.
+    pub(crate) fn least_weight(&self, bound: u64) -> u64 {
+        (u128::from(bound) * 1000).div_ceil(2000 + u128::from(self.setup.epsilon_thousandths)) as u64
     }
 
     /// The shared randomness of the job that publishes `batch`.

@@ -106,3 +106,47 @@ fn in_a_busy_market_on_a_large_grid_readers_have_nearly_the_auctions_weight() {
     let share = weights[0] / weights[1];
     assert!(share > 0.99, "readers lack over a hundredth of the auction's weight: {share}");
 }
+
+/// The exchanges of each job while edges trickle in that triple each pair's weight, of which none pays the switch `cost`.
+/// Each batch has so many `claims` of those.
+fn exchanges_of_a_drift(shape: (u16, u16), cost: u32, claims: u64) -> Vec<u32> {
+    const COUNT: u64 = 20_000;
+    let mut grid = Checked::with_weights(setup(1, shape, 8 << 20), true).filtered(cost);
+    let own = (0..COUNT).map(|it| Update::weighted(it, it, 100));
+    grid.run(&Vec::from_iter(own.chain((0..COUNT).map(|it| Update::weighted(it, (it + COUNT / 2) % COUNT, 1)))));
+    let mut ring = Vec::from_iter(0..COUNT);
+    ring.sort_by_key(|&it| mix(it));
+    let next = ring.iter().cycle().skip(1);
+    let mut better = Vec::from_iter(ring.iter().zip(next).map(|(&left, &right)| Update::weighted(left, right, 300)));
+    better.sort_by_key(|it| mix(!it.src));
+    let (mut exchanges, mut lowered_count) = (Vec::new(), 0);
+    for part in better.chunks(500) {
+        let claims = part[..claims as usize].iter().map(|it| Update::claim(it.src, it.dst, 7));
+        let (before, updates) = (grid.summary.weight, Vec::from_iter(part.iter().copied().chain(claims)));
+        let report = grid.run(&updates);
+        let hundredths = Exactness::decode(&report.outcome.summary).unwrap().switch_cost_hundredths;
+        if hundredths < 100 * u64::from(cost) {
+            assert!(hundredths > 0 && 21 * before < 10 * grid.summary.upper_bound, "P4 does not need {hundredths}");
+            lowered_count += 1;
+        }
+        exchanges.push(report.exchanges);
+    }
+    assert!(lowered_count > 0, "P4 has never come into it");
+    exchanges
+}
+
+#[test]
+fn a_stream_that_pays_no_switch_cost_keeps_p4_and_p10_in_under_fifty_exchanges() {
+    side_by_side([((1, 2), 500, 0), ((1, 2), 500, 5), ((2, 2), 4_000_000_000, 0)], |(shape, cost, claims)| {
+        let exchanges = exchanges_of_a_drift(shape, cost, claims);
+        assert!(exchanges.iter().all(|&it| it < 50), "{cost}, {claims}: {exchanges:?}");
+    });
+}
+
+/// Expected to fail, although the auction alone does so: see journal/bugs/high-switch-cost-stops-results.md.
+#[test]
+#[should_panic = "over fourteen rounds"]
+fn a_stream_that_pays_no_switch_cost_takes_at_most_fourteen_rounds() {
+    let exchanges = exchanges_of_a_drift((1, 2), 500, 0);
+    assert!(exchanges.iter().all(|&it| it < 14), "it takes over fourteen rounds: {exchanges:?}");
+}

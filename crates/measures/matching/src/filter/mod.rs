@@ -23,7 +23,7 @@
 //! - **Nothing starves.** A claim that a pass leaves out reaches readers without one, as do pairs that P4 has long waited for (`singles`).
 //! - **Near the auction.** If readers fall behind for all that (`lag`), a longer pass shares the chains out among the cells (`wide`).
 //! - **Within 2+ε.** If one pass is not enough, the auction stands still while further ones follow. All lead towards the same pairs,
-//!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further.
+//!   so none takes another's change back, and their gains add up. The switch cost falls if they must go further (`need`).
 //! - **At rest,** after a manual batch, and if too much stands after a wide pass, the auction returns to the readers' pairs,
 //!   and fills the places that those leave spare.
 
@@ -33,6 +33,7 @@ mod lag;
 mod limits;
 mod lines;
 mod messages;
+mod need;
 mod pass;
 mod rush;
 mod singles;
@@ -58,6 +59,7 @@ use lag::{Lag, Remedy};
 pub use limits::Limits;
 use limits::Size;
 use messages::{SHRUNK, Sums};
+use need::Sample;
 use pass::{Findings, Pass};
 use rush::Rush;
 use singles::Singles;
@@ -177,8 +179,8 @@ pub struct Course<W> {
     rush: Rush<W>,
     wide: Option<Wide>,
     singles: Option<Singles>,
-    /// The digest of the readers' pairs before those, until the next pass has ended.
-    before_singles: Option<u64>,
+    /// The readers' pairs before those, until the next pass has ended.
+    before_singles: Option<Sum>,
     /// Whether readers have fallen so far behind that a wide pass is due, once a pass has ended.
     is_behind: Option<bool>,
     /// The digest of their pairs when the last one began.
@@ -398,7 +400,8 @@ impl<W: Weight> Course<W> {
         let is_owing = sums.owed > 0 || withheld.has_claim;
         let is_put_off = growing.is_put_off || sums.put_off > 0;
         let has_more = is_void || is_put_off || sums.backlog > 0 || growing.longest > 0;
-        let has_progress = after.digest != self.before_singles.take().unwrap_or(before.digest)
+        let before_singles = self.before_singles.take();
+        let has_progress = after.digest != before_singles.unwrap_or(before).digest
             || sums.unready > 0
             || (ending.is_still && (sums.backlog < self.records.0 || growing.longest > self.records.1));
         let barren = if has_progress { 0 } else { kept.barren.saturating_add(1) };
@@ -468,6 +471,21 @@ impl<W: Weight> Course<W> {
         // A retreat loses what readers lack, so they first get more of that if no update waits.
         let may_clear =
             ending.is_quiet && !Lag::is_slight(lag, after.weight) && self.published_count < CLEARING_PASSES_MAX;
+        let sample = Sample {
+            shortfall: measure.least_weight(ending.bound).saturating_sub(after.weight),
+            lag,
+            count: u64::from(sums.unjudged) + u64::from(sums.backlog) + findings.chains.links.len() as u64,
+            size: (self.limits.singles() * measure.setup.grid.cell_count()) as u64,
+            gain: before_singles.map_or(0, |it| after.weight.saturating_sub(it.weight)),
+        };
+        if let Some(lower) = sample.lower(switch_cost).filter(|_| sums.unready == 0) {
+            if before_singles.is_none() {
+                return self.take_singles(market, step, after);
+            }
+            (self.switch_cost, self.has_cheapened, kept.barren) = (Some(lower), true, 0);
+            kept.sleepers.sweep_again();
+            return Verdict::Stop;
+        }
         match is_exhausted {
             false if is_enough && is_clogged && may_clear => Verdict::Stop,
             _ if is_enough && is_clogged => self.retreat(market, kept),
@@ -513,7 +531,7 @@ impl<W: Weight> Course<W> {
     fn take_singles(&mut self, market: &mut Market<W>, step: u32, pairs: Sum) -> Verdict {
         market.unready();
         self.singles = Some(Singles::new(step, Terms::new(self.switch_cost_hundredths(), false)));
-        (self.before_singles, self.rush.clearances) = (Some(pairs.digest), None);
+        (self.before_singles, self.rush.clearances) = (Some(pairs), None);
         Verdict::Stop
     }
 
