@@ -60,6 +60,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [move-cuts-prices-off](move-cuts-prices-off.md) | A download of prices was cut off when its cell moved |
 | [shrinking-fleet-takes-hundreds-of-rounds](shrinking-fleet-takes-hundreds-of-rounds.md) | Lowering a great fleet's capacity takes the auction hundreds of rounds. **Fixed in part** |
 | [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding took hundreds of rounds, and broke P10 |
+| [high-switch-cost-stops-results](high-switch-cost-stops-results.md) | With a `switch_cost` that no change pays, jobs at P4's edge took hundreds of rounds, and still take 11 to 60. **Partly fixed** |
 
 | connectors and the chart | |
 |---|---|

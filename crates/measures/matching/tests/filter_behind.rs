@@ -145,8 +145,8 @@ fn a_stream_that_pays_no_switch_cost_keeps_p4_and_p10_in_under_fifty_exchanges()
 
 /// Expected to fail, although the auction alone does so: see journal/bugs/high-switch-cost-stops-results.md.
 #[test]
-#[should_panic = "over fourteen rounds"]
-fn a_stream_that_pays_no_switch_cost_takes_at_most_fourteen_rounds() {
+#[should_panic = "over fourteen exchanges"]
+fn a_stream_that_pays_no_switch_cost_takes_at_most_fourteen_exchanges() {
     let exchanges = exchanges_of_a_drift((1, 2), 500, 0);
-    assert!(exchanges.iter().all(|&it| it < 14), "it takes over fourteen rounds: {exchanges:?}");
+    assert!(exchanges.iter().all(|&it| it <= 14), "it takes over fourteen exchanges: {exchanges:?}");
 }
