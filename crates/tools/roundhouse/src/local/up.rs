@@ -101,7 +101,8 @@ impl Up {
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
         let folders = Vec::from_iter(plan.cluster().present().map(|node| crate::node::data_dir(dir, node.id)));
-        crate::node::owners::admit(&folders, plan.cluster().copy)?;
+        let voters = Vec::from_iter(plan.voters().into_iter().map(|id| crate::node::data_dir(dir, id)));
+        crate::node::owners::admit(&folders, &voters, plan.cluster().copy)?;
 
         let mut running = processes::find(&super::config_path(dir))?;
         running.retain(|process| !process.is_doomed());

@@ -353,9 +353,37 @@ async fn a_folder_that_has_lost_its_list_of_owners_or_is_vouched_for_is_used() {
     assert_eq!(insert(&up(&dir), 2).await, 2);
     succeeds(&dir, "down");
     make_old(&dir.0.path().join("node-1"));
+    // Its log may be a little behind the others, so this keeps it from being set aside.
+    fs::write(dir.0.path().join("old-folders"), "").unwrap();
     assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
     fs::write(&list, "").unwrap();
     assert_eq!(insert(&up(&dir), 3).await, 3);
+}
+
+#[tokio::test]
+async fn a_nodes_own_old_folder_of_0_2_0_is_set_aside_unless_the_others_have_lost_their_logs() {
+    let (dir, store) = (Dir::new(), Dir::new());
+    let (folder, kept) = (|id: u32| dir.0.path().join(format!("node-{id}")), |name| store.0.path().join(name));
+    assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
+    succeeds(&dir, "down");
+    assert!(Command::new("cp").arg("-a").arg(folder(1)).arg(kept("old")).status().unwrap().success());
+    assert_eq!(insert(&up(&dir), 2).await, 2);
+    succeeds(&dir, "down");
+    fs::remove_dir_all(folder(1)).unwrap();
+    fs::rename(kept("old"), folder(1)).unwrap();
+    make_old(&folder(1));
+    let salvaged = dir.run(&format!("salvage {}", kept("backup").display()));
+    assert!(String::from_utf8_lossy(&salvaged.stdout).contains("compat: 2 edges"), "{salvaged:?}");
+
+    fs::rename(folder(2).join("files"), kept("files")).unwrap();
+    fs::create_dir(folder(2).join("files")).unwrap();
+    fs::copy(kept("files/owners"), folder(2).join("files/owners")).unwrap();
+    assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
+    fs::remove_dir_all(folder(2).join("files")).unwrap();
+    fs::rename(kept("files"), folder(2).join("files")).unwrap();
+
+    assert_eq!(insert(&up(&dir), 3).await, 3);
+    assert!(dir.0.path().join("old-folders/node-1/identity").exists());
 }
 
 #[test]
