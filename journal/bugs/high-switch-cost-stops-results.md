@@ -6,7 +6,7 @@
 
 **How it showed.** Three nodes of 64 MiB hold 100,000 pairs of weight 100, with a `switch_cost` of 500. Edges of 300 trickle in, so no change pays.
 Whenever the graph had drifted to P4's edge, a job took 380 to 815 rounds, where 0.4.0 took 14.
-With a few claims, such a job also stood aside and broke P10. [Singles](claims-beside-outbidding.md) had ended that, in `Lockstep` at least, and left the rounds.
+With a few claims, such a job also stood aside and broke P10. [Singles](claims-beside-outbidding.md) had ended that, and left a job of 1,610 rounds.
 
 **Cause.** A late auction drops its own switch cost, so most of its pairs then differ from the readers'. The filter lowered its cost only after a whole pass, or after 24 passes without progress.
 No pass is whole there, and a few pairs that did pay, or a new record of the backlog, began that count again every few passes. The weight stayed at 0.4717 of the bound for over 650 exchanges.
