@@ -18,6 +18,7 @@ refuse a folder that does not list their cluster. Putting `copy` into the finger
 
 The second rule was first rejected, as the last node of a rolling upgrade from 0.2.0 looks the same. That upgrade now stops all nodes, and `up` gives all folders their lists before it starts any.
 A node does not make the check itself, as the last of several to start would then fail it. Only `up` makes copies. An empty file `owners` overrules both rules.
+Under the second rule, one folder that is behind the others [is set aside](old-disk-stops-up.md).
 
 **Cost.** One small file, and the first `up` after 0.2.0 reads each log a few times more.
 
