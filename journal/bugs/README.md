@@ -62,6 +62,7 @@ the row or the file says otherwise. What is still open is in [the known issues](
 | [claims-beside-outbidding](claims-beside-outbidding.md) | With a `switch_cost`, claims beside a mass outbidding took hundreds of rounds, and broke P10 |
 | [high-switch-cost-stops-results](high-switch-cost-stops-results.md) | With a `switch_cost` that no change pays, jobs at P4's edge took hundreds of rounds, and still take 11 to 60. **Partly fixed** |
 | [wide-grid-gathers-twice](wide-grid-gathers-twice.md) | On 21×21 cells, a small graph whose new edges share one load takes up to 8 exchanges for 4. **Open** |
+| [small-graph-rests-inexact](small-graph-rests-inexact.md) | After a move, a graph of under 8,192 edges with capacities has `exact: false` until its next update. **Open** |
 
 | connectors and the chart | |
 |---|---|

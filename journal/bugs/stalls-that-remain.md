@@ -50,6 +50,7 @@ These bugs are open. They can delay a result, refuse a request, end a connector 
 | Betweenness has no new result while its workers fail more often than one job takes, and a restart of all nodes costs it two jobs. The last result stays readable, and nothing is lost. | In a rolling restart, wait for a result between two nodes. | `betweenness_has_a_result_although_no_worker_lives_…`. [Why](failing-workers-outrun-a-job.md) |
 | Under the auction, on a grid of under nine [cells](../../docs/growing.md), one very large change can hold the next matching up for over 10 rounds of messages, and up to 50 on three full nodes. It takes several hundred thousand pairs deleted or edges added at once, or tens of thousands of new edges that outweigh present pairs. On any grid, a batch that more than doubles its graph may take as long. So may one that deletes all pairs of a dense block whose loads all like the same carriers, and loading such a block in one batch has taken 120. A large change of a fleet's capacity takes many too: lowering that of one which fills three nodes took 200, and 600 on nodes of 28 MiB, and [now takes about a third](shrinking-fleet-takes-hundreds-of-rounds.md). The result is still right. | Use more nodes, or spread such changes over time. | `deleting_pairs_again_and_again_never_…`, `deleting_the_pairs_of_a_block_…`, `a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back` |
 
+- After a move, a small graph with capacities [is not called exact](small-graph-rests-inexact.md) until its next update.
 - Under a busy stream, on small cells or with costs, the auction proves only 0.92 to 0.96 of the best weight. A large graph that 0.3.0 has loaded may stay near 0.975.
 - Under the exact method, a million edges with many ties at large fleets [can have no result for 1 to 3 s](../scaling.md) after a fleet comes or goes. Above 1.25M edges, results go on, but may stay a tenth short until the stream rests.
 - A checkpoint [holds results up](../saving-in-slices.md#what-is-left) on a short disk, and while a graph's text ids are written.

@@ -160,3 +160,23 @@ def test_a_resting_graph_keeps_its_prices_when_it_moves(start: Start) -> None:
         check_proof(cluster.client(), weights, {})
         cluster.run("down")
         cluster.run("up")
+
+
+@pytest.mark.xfail(strict=False, raises=LookupError, reason="journal/bugs/small-graph-rests-inexact.md")
+def test_a_small_graph_with_capacities_stays_exact_after_a_move(start: Start) -> None:
+    cluster, dice = start(3, "--memory", "64MiB"), random.Random(1)
+    client = cluster.client()
+    client.create_graph("small", weighted=True)
+    edges = [("insert", dice.randrange(2000), dice.randrange(2000), dice.randint(1, 1000)) for _ in range(7000)]
+    receipt = client.apply("small", [*edges, *(("capacity", it, dice.choice([0, 2, 3])) for it in range(100))])
+    assert client.matching(graph="small", after=receipt).exact
+    time.sleep(4)
+    # An insert that its quota keeps out makes it leave the exact method.
+    client.set_quota("small", cluster.status()["memory_bytes"]["small"] * 9 // 10)
+    call(cluster, "POST", "/small/updates", "".join(f"insert,{it},{it},5\n" for it in range(10**6, 10**6 + 30_000)))
+    output = cluster.folder / "output"
+    eventually("the move", lambda: any("imported" in it.read_text() for it in output.iterdir()))
+    moved = call(cluster, "POST", "/small/updates?source=s&source_version=0&source_position=1")
+    eventually("its result", lambda: client.matching(graph="small").batch >= moved.json()["batch"])
+    if not client.matching(graph="small").exact:
+        raise LookupError("it rests without the proof")
