@@ -25,8 +25,8 @@ A stored or sent format has changed, as the difference above shows. If that is p
 
 and commit the newest format's folder. The same command settles a merge conflict in those files.";
 
-/// The formats of releases 0.2.0, 0.3.0 and 0.4.0.
-const RELEASED: [FormatVersion; 3] = [FormatVersion(15), FormatVersion(16), FormatVersion(17)];
+/// The formats of releases 0.2.0 to 0.5.0.
+const RELEASED: [FormatVersion; 4] = [FormatVersion(15), FormatVersion(16), FormatVersion(17), FormatVersion(18)];
 
 /// The file of this `name` for the format in use.
 fn path(name: &str) -> PathBuf {
