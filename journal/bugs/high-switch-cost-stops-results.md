@@ -34,3 +34,7 @@ On three real nodes of 64 MiB, one run each, the longest job took 31 rounds, 43 
 The auction alone takes 14 once, and leaves the edge far behind, as it undoes most pairs. Keeping a part of the hidden auction's switch cost was not tried.
 
 **Tests.** `a_stream_that_pays_no_switch_cost_…` in `filter_behind.rs`. The one that asks for fourteen exchanges is expected to fail.
+
+**A regression of the fix.** An outside test gave 40,000 loads rings of four or ten that each paid the switch cost, and the result reported half of it. The bound for "surely enough" had been halved, to save rounds, and counted loads twice.
+Now it counts at most the pairs and is whole, which `rings_that_pay_the_switch_cost_and_are_enough_keep_it` shows. That mended two of the three cases. For the third, an S of up to twice the mean gain now falls only after a wide pass, which sees chains.
+The calm stream then took at most 35 rounds. Beyond those bounds the sample still cannot see rings, so S may fall where they might have kept P4.

@@ -16,3 +16,6 @@ Otherwise it might hold the only data, and `up` refuses as before. `salvage` war
 **Cost.** The old folder takes space until it is removed. `up` still refuses one that is a link or a mount point, or while other log nodes run. Its message says what to do.
 
 **Test.** `a_nodes_own_old_folder_of_0_2_0_is_set_aside_…` in `crates/tools/roundhouse/tests/operate/members.rs`. A copy's folder that has gone further is still refused, in `so_is_one_that_last_ran_under_0_2_0_…`.
+
+**A regression of the fix.** An outside test forced a recovery that kept only the old folder. `up` set that aside, as the logs that were being given up were longer, and the cluster started empty.
+It now refuses if any voter is named as lost. The same test has that case.

@@ -474,9 +474,12 @@ impl<W: Weight> Course<W> {
         let sample = Sample {
             shortfall: measure.least_weight(ending.bound).saturating_sub(after.weight),
             lag,
-            count: u64::from(sums.unjudged) + u64::from(sums.backlog) + findings.chains.links.len() as u64,
+            // The backlog may have a load twice.
+            count: (u64::from(sums.unjudged) + u64::from(sums.backlog) + findings.chains.links.len() as u64)
+                .min(after.count),
             size: (self.limits.singles() * measure.setup.grid.cell_count()) as u64,
             gain: before_singles.map_or(0, |it| after.weight.saturating_sub(it.weight)),
+            has_widened,
         };
         if let Some(lower) = sample.lower(switch_cost).filter(|_| sums.unready == 0) {
             if before_singles.is_none() {

@@ -13,6 +13,8 @@ pub struct Sample {
     /// How many of those it had room for, and what readers have gained by it.
     pub size: u64,
     pub gain: u64,
+    /// Whether a wide pass has judged the chains, which the sample cannot see.
+    pub has_widened: bool,
 }
 
 impl Sample {
@@ -20,8 +22,24 @@ impl Sample {
     pub fn lower(&self, hundredths: u64) -> Option<u64> {
         let count = self.count.max(1);
         // The differences that pay gain at least the lag, less the switch cost for each that there is.
-        let is_sure = hundredths / 100 <= self.lag.saturating_sub(self.shortfall) / count / 2;
+        let is_sure = hundredths / 100 <= self.lag.saturating_sub(self.shortfall) / count;
         let is_likely = self.gain.saturating_mul(count.div_ceil(self.size)) >= self.shortfall;
-        (!is_sure && !is_likely).then(|| (hundredths / 200).min(self.lag / count) * 100)
+        let chains_may_pay = !self.has_widened && hundredths / 100 <= 2 * self.lag / count;
+        (!is_sure && !is_likely && !chains_may_pay).then(|| (hundredths / 200).min(self.lag / count) * 100)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No single pair of a ring pays by itself, so the sample has gained nothing.
+    #[test]
+    fn rings_that_pay_the_switch_cost_and_are_enough_keep_it() {
+        let rings =
+            Sample { shortfall: 43 * 40_000, lag: 200 * 40_000, count: 40_000, size: 1000, gain: 0, has_widened: true };
+        assert_eq!([150, 500].map(|cost| rings.lower(100 * cost)), [None, Some(200 * 100)]);
+        let unjudged = Sample { has_widened: false, ..rings };
+        assert_eq!([&unjudged, &rings].map(|it| it.lower(100 * 300)), [None, Some(150 * 100)]);
     }
 }

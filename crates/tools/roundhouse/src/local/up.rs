@@ -101,7 +101,10 @@ impl Up {
         let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
         let asker = readiness::Asker::with(security.keys.as_ref())?;
         let folders = Vec::from_iter(plan.cluster().present().map(|node| crate::node::data_dir(dir, node.id)));
-        let voters = Vec::from_iter(plan.voters().into_iter().map(|id| crate::node::data_dir(dir, id)));
+        // A forced recovery gives up the logs of the lost, so beside those an old folder may be all that is left.
+        let are_all_kept = plan.voters().iter().all(|id| !plan.cluster().generation.lost.contains(id));
+        let voters = plan.voters().into_iter().filter(|_| are_all_kept).map(|id| crate::node::data_dir(dir, id));
+        let voters = Vec::from_iter(voters);
         crate::node::owners::admit(&folders, &voters, plan.cluster().copy)?;
 
         let mut running = processes::find(&super::config_path(dir))?;

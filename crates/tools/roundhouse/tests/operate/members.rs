@@ -382,6 +382,12 @@ async fn a_nodes_own_old_folder_of_0_2_0_is_set_aside_unless_the_others_have_los
     fs::remove_dir_all(folder(2).join("files")).unwrap();
     fs::rename(kept("files"), folder(2).join("files")).unwrap();
 
+    let config = fs::read(dir.0.path().join("config.json")).unwrap();
+    succeeds(&dir, "force-recovery --lost 0,2 --accept-data-loss");
+    assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("node-1/files/owners"));
+    assert!(!dir.0.path().join("old-folders/node-1").exists(), "the recovery's only survivor is set aside");
+    fs::write(dir.0.path().join("config.json"), config).unwrap();
+
     assert_eq!(insert(&up(&dir), 3).await, 3);
     assert!(dir.0.path().join("old-folders/node-1/identity").exists());
 }
