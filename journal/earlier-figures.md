@@ -964,4 +964,29 @@ The journal has every [call](users-calls.md#all-calls-after-these-changes) and [
 Before 2dc19942, `dense` with 50M edges and faults had a freshness p99 of 560 to 701 ms against 68cf52fc's 610 to 742, with equal CPU, and a churn of 5.1 against 4.7. The commit and the command were not noted.
 
 A trial of 2dc19942's nodes, with one run of each row and the seed 4100, found two steps backward. In `weighted-three`, the second kill stopped results for 21.4 s, against 5.1 s in 0.3.0.
-That was mended before [the counted runs](../BENCHMARKS.md). In `roads`, results came 7.4 s apart at the median and 16.6 s at worst, against 3.7 and 3.9 s. That was not.
+That was mended before [the counted runs](#release-040-beside-030). In `roads`, results came 7.4 s apart at the median and 16.6 s at worst, against 3.7 and 3.9 s. That was not.
+
+## Release 0.4.0 beside 0.3.0
+
+These are the ranges of three runs each of 63c4f1a1 and 68cf52fc. `git show 9ac22811:BENCHMARKS.md` has every run, and `peers/runs.txt` of that commit their lines.
+The versions took turns, except at 150 ms a round, where 0.3.0 ran an hour earlier on a busier host. The first version then had a freshness p99 of 2,815 to 3,212 ms in `quick-storm`.
+
+| row | figure | 0.4.0 | 0.3.0 |
+|---|---|--:|--:|
+| `quick-faults` | freshness p99, ms | 650 to 732 | 616 to 703 |
+| | longest gap when a worker fails, ms | 154 to 203 | 75 to 98 |
+| | CPU-s for a million updates | 18.5 to 24.4 | 18.2 to 20.4 |
+| `weighted-delay` | freshness p99, ms | 1,019 to 1,153 | 1,033 to 2,602 |
+| `quick-storm` | freshness p99, ms | 1,294 to 1,408 | 1,398 to 2,149 |
+| `weighted-three` | gap when a follower is killed, ms | 108 to 139 | 2,414 to 2,437 |
+| | gap when the leader is killed, ms | 677 to 730 | 4,233 to 5,018 |
+| | CPU-s for a million updates | 33.8 to 37.7 | 17.2 to 18.3 |
+| | load, s | 20.3 to 21.8 | 6.7 to 7.3 |
+| `city-1M` | results that are exact, % | 100 | 0 |
+| | CPU-s for a million updates | 6.1 to 6.6 | 16.5 to 20.7 |
+| `city-5M` | freshness p99, ms | 38 to 56 | 117 to 130 |
+| | CPU-s for a million updates | 10.6 to 12.4 | 52.3 to 59.7 |
+| | load, s | 8.0 to 9.6 | 3.7 to 4.7 |
+| `quick-roads` | median time between results, s | 6.0 to 8.4 | 3.7 to 4.1 |
+| | longest, s | 6.9 to 19.4 | 3.9 to 4.2 |
+| | most rounds of a job in the stream | 13 | 13 |

@@ -16,7 +16,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).resolve().parent
-VERSIONS = {"now": "0.4.0", "68cf52fc": "0.3.0", "a88f6ba": "first version"}
+VERSIONS = {"now": "0.5.0", "9ac22811": "0.4.0", "63c4f1a1": "0.4.0, earlier", "a88f6ba": "first version, earlier"}
 SERVICES = {"roundhouse": "Roundhouse", "scipy": "SciPy and Postgres"}
 # A run that has waited longer for its host's processors gets a dagger.
 STOLEN_S_MAX = 100
@@ -137,9 +137,12 @@ TABLES: dict[str, tuple[str, list[Figure]]] = {
             Figure("proved share of the worst result", "proved", first, 3, least=0.9),
             Figure("proved share 2 s after the worst storm", "after_storms", first, 3, least=0.98),
             proved(),
-            churn(),
             rounds(10),
         ],
+    ),
+    "wide-delay": (
+        "a hub, at 150 ms",
+        [freshness(2000), gap(2000), proved(), cpu(), LOAD, memory(64)],
     ),
     "weighted-three": (
         "three large nodes, with kills",
@@ -159,7 +162,6 @@ TABLES: dict[str, tuple[str, list[Figure]]] = {
         [
             EXACT,
             freshness(50),
-            pair_wait(),
             Figure("mean cost over the least, in the stream", "cost", itemgetter(-2), 3),
             Figure("pairs fewer than the best, in the stream", "fewer_pairs", itemgetter(-2)),
             churn(),
@@ -167,18 +169,7 @@ TABLES: dict[str, tuple[str, list[Figure]]] = {
             LOAD,
         ],
     ),
-    "city-5M": ("a city of 5M edges", [EXACT, freshness(), pair_wait(), churn(), cpu(), LOAD]),
-    "quick-roads": (
-        "3M depots, at 150 ms",
-        [
-            Figure("median time between results, ms", "routes_gap_ms", first),
-            Figure("longest time between results, ms", "routes_gap_ms", last, most=30_000),
-            Figure("an update's longest wait, ms", "routes_fresh_ms", most=60_000),
-            Figure("most rounds of a job in the stream", "routes_rounds", first, most=12),
-            LOAD,
-            memory(64),
-        ],
-    ),
+    "city-5M": ("a city of 5M edges", [EXACT, freshness(), cpu(), LOAD]),
     "dispatch-6000": ("6,000 cars, 30 requests a second", DISPATCH),
     "dispatch-60000": ("60,000 cars, 300 requests a second", DISPATCH),
 }
@@ -229,12 +220,12 @@ def misses(runs: list[Run]) -> str:
 def plot(runs: list[Run]) -> None:
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10})
     rows = [row for row in TABLES if any("fresh_ms" in run.figures for run in runs if run.row == row)]
-    picture, panels = plt.subplots(1, 2, figsize=(10, 3.8), sharey=True, layout="constrained")
+    picture, panels = plt.subplots(1, 2, figsize=(10, 4.4), sharey=True, layout="constrained")
     for axes, figure in zip(panels, (freshness(), cpu()), strict=True):
         for shift, (version, name) in enumerate(VERSIONS.items()):
             own = [run for run in runs if run.version == version and run.row in rows and run.figures]
-            places = [rows.index(run.row) + 0.22 * (shift - 1) for run in own]
-            axes.scatter([figure.of(run) or 0 for run in own], places, label=name, marker="os^"[shift], alpha=0.7)
+            places = [rows.index(run.row) + 0.18 * (shift - 1.5) for run in own]
+            axes.scatter([figure.of(run) or 0 for run in own], places, label=name, marker="osD^"[shift], alpha=0.7)
         axes.set(xlabel=figure.label)
         axes.spines[["top", "right"]].set_visible(False)
         axes.grid(axis="x", alpha=0.3)
@@ -242,7 +233,7 @@ def plot(runs: list[Run]) -> None:
     panels[0].xaxis.set_major_formatter("{x:,.0f}")
     panels[0].set_yticks(range(len(rows)), labels=[TABLES[row][0] for row in rows])
     panels[1].set_xlim(left=0)
-    picture.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3, frameon=False)
+    picture.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=4, frameon=False)
     picture.savefig(HERE / "runs.svg", metadata={"Date": None})
 
 

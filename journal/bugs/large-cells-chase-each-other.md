@@ -15,7 +15,7 @@ The rules for a replica that is behind were made for cells of 30 MB, and broke i
 
 The fixes were not measured one by one. Two loads of 2 billion edges ran with some of them and without the third, and neither filled a disk.
 
-On a quiet machine with 50M edges, the second kill had given a gap of 21 s, and now gives [under one](../../BENCHMARKS.md#three-large-nodes).
+On a quiet machine with 50M edges, the second kill had given a gap of 21 s, and now gives [under one](../earlier-figures.md#release-040-beside-030).
 
 **What is left.** On a busy machine, the two kills still gave a gap of 13.7 s: the checkpoint was ordered, and took 19 s to become stable.
 A machine that stays a third slower than the rest can still lose its cells. Only a restart, or 16 minutes, brings it back.
