@@ -155,6 +155,15 @@ Near its cap a node hands free pages back, which these never needed to. The firs
 
 ## What the campaigns found
 
+### Seed 50401
+
+On `56ebb8ad`, four runs at a time on 32 cores whose load was 80 to 250. **133 of 134 runs passed.** It had no later program, and so no story `upgrade`.
+`backups --keys` failed because the checker gave `restore` a writer's token, which this release refuses. It now gives the admin's.
+Later fixes to the filter, the forced recovery, the witnesses and `up` were not in that build.
+
+Of the simulation's ignored tests, those of 600 nodes and of many salvages passed. [That of 1,000 nodes did not](bugs/wide-grid-gathers-twice.md).
+An outside script upgraded real clusters of 0.4.0 to `9cea6994`'s program one node at a time, under load and faults, with the exact method, the auction, blocks and routes. All three held.
+
 ### Seeds from 77000
 
 On `2dc19942` and three later builds up to `6d0cdaf9`, on six cores that other work shared. **81 of 83 runs passed, and none lost data or showed a wrong result.**

@@ -52,7 +52,7 @@ impl Operator {
         let (mut command, keys) = (self.bare(name)?, self.folder.join("cluster").join(KEYS));
         command.arg("--dir").arg(self.folder.join("cluster"));
         if keys.exists() {
-            let token = fs::read_to_string(keys.join("write.token"))?;
+            let token = fs::read_to_string(keys.join(if name == "restore" { "admin.token" } else { "write.token" }))?;
             command.env("ROUNDHOUSE_CA_FILE", keys.join("ca.pem")).env("ROUNDHOUSE_TOKEN", token.trim());
         }
         Ok(command)
